@@ -48,7 +48,8 @@ pub struct Options {
     /// The size at which a segment ends and the next begins. At most 1 GiB is used, and less under a small capacity.
     pub segment_bytes: u32,
     /// The number of a new store's first segment. A random one keeps it from taking the names of those
-    /// that an operator has yet to move to its directory.
+    /// that an operator has yet to move to its directory. If it is at least 2^32, segments with lower numbers are
+    /// rewritten.
     pub first_segment: u64,
     /// No peer can tell this host that its journal has gone back. So it always syncs the file that does.
     pub is_alone: bool,

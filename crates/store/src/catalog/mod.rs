@@ -28,6 +28,7 @@ use self::space::Space;
 use crate::digest::Partial;
 use crate::index::{Extent, Flow, Index, STEP_ITEMS, SegmentId, Target};
 use crate::random::random;
+use crate::segment::scan::LEAST_RANDOM_STREAM;
 use crate::segment::table::{Entry, Frame};
 
 /// Each start skips up to this fraction of the segments' numbers that are left (`journal/several-disks.md`).
@@ -317,7 +318,7 @@ impl Catalog {
     /// A number far from those of all other starts' segments, wherever they are.
     pub fn distant_segment(&self) -> SegmentId {
         let known = self.space.ends().map(|(id, _)| id);
-        let least = known.fold(self.next_segment, SegmentId::max);
+        let least = known.fold(self.next_segment.max(LEAST_RANDOM_STREAM), SegmentId::max);
         let most = (SegmentId::MAX - least) / SKIPPED_SHARE;
         (least + random() % most.max(1)).saturating_add(2 * UNJOURNALED_SEGMENTS)
     }

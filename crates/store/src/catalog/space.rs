@@ -11,6 +11,7 @@ use crate::disk::BLOCK;
 use crate::index::{Extent, Flow, SegmentId, VolumeId};
 use crate::segment::blank::{Allowance, Blanks};
 use crate::segment::listed::Listed;
+use crate::segment::reused::Layout;
 use crate::segment::table::Entry;
 
 /// This fraction of the space is never offered, since headers and padding take some too.
@@ -141,6 +142,8 @@ pub struct Space {
     pub has_told_of_rewrite: bool,
     /// The segments that only the journal describes, until each is removed.
     opaque: BTreeSet<SegmentId>,
+    /// Of the reused segments, until the [files](crate::segment::salt_name) that have them are removed.
+    pub salts: BTreeMap<SegmentId, u64>,
     held_bytes: Vec<u64>,
     pub blanks: Blanks,
     /// The segments with more padding than the room allows for, each with its bytes, and their sum.
@@ -282,12 +285,17 @@ impl Space {
         });
     }
 
+    pub fn note_salt(&mut self, id: SegmentId, layout: Layout) {
+        self.salts.extend(layout.salt().map(|salt| (id, salt)));
+    }
+
     /// Closes a segment whose file was found, and takes the file system's word for its space.
     pub fn adopt(&mut self, id: SegmentId, volume: VolumeId, file: &Listed) {
         let fit = |at: u64| at.min(u32::MAX.into()) as u32;
         let ranges = file.allocated.iter().map(|r| fit(r.start)..fit(r.end));
         let is_opaque = file.is_opaque && file.kept_from.is_none();
         self.opaque.extend(is_opaque.then_some(id));
+        self.note_salt(id, file.layout);
         self.edit(id, |segment| {
             (segment.volume, segment.kept_from) = (Some(volume), file.kept_from);
             (segment.is_opaque, segment.is_adopted) = (is_opaque, true);

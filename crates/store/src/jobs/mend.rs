@@ -150,7 +150,7 @@ fn read(
             _ => Some(news.end(catalog, id)),
         }
     };
-    let mut files = opening::list(disk, pool, &survey, heard)?;
+    let mut files = opening::list(disk, pool, (&survey, &storage.options), heard)?;
     for (&id, file) in &mut files {
         opening::hold(disk, &survey, id, file)?;
         news.add_tail(&file.tail);

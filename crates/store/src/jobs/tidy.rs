@@ -79,6 +79,10 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
                 drop(storage.settle(ledger));
             }
         }
+        if let Reclaim::Remove(id) | Reclaim::Reuse(id, _) = *reclaim {
+            let salt = storage.ledger.lock().catalog.space.salts.remove(&id);
+            let _ = salt.map(|salt| disk.remove(&segment::salt_name(id, salt)));
+        }
         storage.volumes[volume].measure_free();
         storage.announce();
     }

@@ -160,7 +160,10 @@ fn begin_segment(storage: &Storage, volume: VolumeId) -> Result<Writer, Error> {
     let Some(former) = storage.ledger.lock().catalog.space.blanks.take(volume, id) else {
         return Writer::create(disk, id);
     };
-    Writer::reuse(disk, &storage.pool, id, former).or_else(|_| {
+    let reused = Writer::reuse(disk, &storage.pool, id, former).inspect(|writer| {
+        (storage.ledger.lock().catalog.space).note_salt(id, writer.layout);
+    });
+    reused.or_else(|_| {
         let _ = disk.remove(&blank::name(former));
         storage.ledger.lock().catalog.space.blanks.forget(former);
         // A rename that failed may yet have taken the first name.

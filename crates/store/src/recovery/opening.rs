@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::buffer::Pool;
-use crate::disk::{Access, Disk};
+use crate::disk::{Access, Disk, File};
 use crate::error::{Context, Error};
 use crate::frame::{self, Scanner};
 use crate::index::SegmentId;
+use crate::options::Options;
 use crate::recovery::survey::Survey;
 use crate::segment;
 use crate::segment::listed::Listed;
 use crate::segment::moved;
 use crate::segment::reused::Layout;
-use crate::segment::scan::{Tail, scan};
+use crate::segment::scan::{LEAST_RANDOM_STREAM, Tail, scan};
 
 pub type Files = BTreeMap<SegmentId, Listed>;
 
@@ -30,11 +31,12 @@ pub fn holds<'a>(files: impl Iterator<Item = &'a String>) -> BTreeMap<SegmentId,
 pub fn list(
     disk: &dyn Disk,
     pool: &Pool,
-    survey: &Survey,
+    (survey, options): (&Survey, &Options),
     heard: impl Fn(SegmentId) -> Option<u32>,
 ) -> Result<Files, Error> {
     let (mut files, holds) = (Files::new(), holds(survey.files.iter()));
     let (all, is_old) = (BTreeSet::from_iter(&survey.files), survey.is_from_0_3());
+    let salts = BTreeMap::from_iter(all.iter().filter_map(|it| segment::parse_salt(it)));
     for name in &survey.files {
         let Some((id, start)) = segment::parse_name(name).and_then(|id| Some((id, heard(id)?)))
         else {
@@ -45,10 +47,9 @@ pub fn list(
         // unsynced. A disk that cannot be written has no more to sync.
         unless_unwritable(survey, file.sync().to("sync", name))?;
         let size = file.size().to("measure", name)?;
-        let layout = match Scanner::new(&*file, pool).first_block() {
-            // It has nothing that the journal lacks, so it concerns only the readers of its own flows.
-            Err(error) if frame::is_bad_sector(&error) && size <= start.into() => Layout::Fresh,
-            block => Layout::of(block.to("read", name)?),
+        let layout = match salts.get(&id) {
+            Some(&salt) => Layout::Reused { salt },
+            None => read_layout(disk, pool, (id, &*file), size <= start.into())?,
         };
         let mut listed = Listed {
             layout,
@@ -79,7 +80,9 @@ pub fn list(
         let end = listed.allocated.last().map_or(0, |last| last.end);
         (listed.tail.unknown_from).take_if(|from| u64::from(*from) >= end);
         let has_hole = listed.allocated_bytes() < listed.size;
-        if is_old && (has_hole || moved::is_unlisted(&*file, pool, listed.size)) {
+        let is_low =
+            layout.stream(id) < LEAST_RANDOM_STREAM && options.first_segment >= LEAST_RANDOM_STREAM;
+        if is_low || (is_old && (has_hole || moved::is_unlisted(&*file, pool, listed.size))) {
             // For the next start. This one goes on even if the disk takes no new file.
             let _ = disk.open(&segment::opaque_name(id), Access::Create);
             listed.is_opaque = true;
@@ -87,6 +90,22 @@ pub fn list(
         files.insert(id, listed);
     }
     Ok(files)
+}
+
+/// From the file's lead. If the journal `has_all` of its frames, a bad sector there concerns only their readers.
+fn read_layout(
+    disk: &dyn Disk,
+    pool: &Pool,
+    (id, file): (SegmentId, &dyn File),
+    has_all: bool,
+) -> Result<Layout, Error> {
+    let layout = match Scanner::new(file, pool).first_block() {
+        Err(error) if frame::is_bad_sector(&error) && has_all => Layout::Fresh,
+        block => Layout::of(block.to("read", &segment::name(id))?),
+    };
+    // Format 4 had no such files. A start goes on even if the disk takes none.
+    let _ = (layout.salt()).map(|salt| disk.open(&segment::salt_name(id, salt), Access::Create));
+    Ok(layout)
 }
 
 /// Has what a segment does not account for kept for good, where the journal may lack it. This must

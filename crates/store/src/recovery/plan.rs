@@ -16,7 +16,7 @@ use crate::journal::restore::{self, Restore};
 use crate::journal::{self, Home, format_3};
 use crate::options::Options;
 use crate::recovery::survey::Survey;
-use crate::segment::blank;
+use crate::segment::{self, blank};
 
 /// Whom a plan is for.
 #[derive(Clone, Copy)]
@@ -336,17 +336,20 @@ fn damage(survey: &Survey) -> Option<String> {
 }
 
 /// The new journal takes over the files of the directory's latest, since a full disk has room for no
-/// others. All else that describes an earlier one goes once it is written, and so do blanks.
+/// others. All else that describes an earlier one goes once it is written, and so do blanks and stray salts.
 fn home(survey: &Survey, name: Name) -> Home {
     let writable = (survey.journals.iter()).filter(|it| !format_3::is_carried(&it.stem));
     let reused = writable.max_by_key(|found| found.state.as_ref().map(State::rank));
     let stem = reused.map_or_else(|| journal::stem(name), |found| found.stem.clone());
     let mark = (survey.files.iter()).find(|file| file.starts_with(reached::PREFIX));
+    let segments =
+        BTreeSet::from_iter(survey.files.iter().filter_map(|it| segment::parse_name(it)));
     let is_spent = |file: &&String| {
         journal::stem_of(file).is_some_and(|other| other != stem)
             || (file.starts_with(reached::PREFIX) && Some(*file) != mark)
             || file.starts_with(restore::PREFIX)
             || file.starts_with(blank::PREFIX)
+            || segment::parse_salt(file).is_some_and(|(id, _)| !segments.contains(&id))
             || survey.format_3.files.contains(file)
     };
     Home {

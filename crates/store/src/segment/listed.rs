@@ -21,7 +21,8 @@ pub struct Listed {
     pub tail: Tail,
     /// Its bytes from here on are [never freed](segment::hold_name).
     pub kept_from: Option<u32>,
-    /// 0.3.0 or earlier has punched or compacted it, so that only the journal can find its flows.
+    /// 0.3.0 or earlier has punched or compacted it, so that only the journal can find its flows. Or its number is
+    /// too low for a [search](super::scan::search), so that only the journal leads past a lost header.
     pub is_opaque: bool,
 }
 

@@ -24,6 +24,7 @@ use crate::frame;
 use crate::index::SegmentId;
 
 const PREFIX: &str = "segment-";
+const SALT_PREFIX: &str = "segment-salt-";
 const HOLD_INFIX: &str = ".kept-from-";
 
 pub fn name(id: SegmentId) -> String {
@@ -57,6 +58,16 @@ pub fn hold_name(id: SegmentId, from: u32) -> String {
 /// An empty file that says that a segment is [to be rewritten](crate::recovery::opening::Listed::is_opaque).
 pub fn opaque_name(id: SegmentId) -> String {
     format!("{}.to-rewrite", name(id))
+}
+
+/// An empty file with a [reused](reused) segment's salt, without which a damaged lead would hide its frames.
+pub fn salt_name(id: SegmentId, salt: u64) -> String {
+    format!("{SALT_PREFIX}{id:08}-{salt:016x}")
+}
+
+pub fn parse_salt(text: &str) -> Option<(SegmentId, u64)> {
+    let (id, salt) = text.strip_prefix(SALT_PREFIX)?.split_once('-')?;
+    id.parse().ok().zip(u64::from_str_radix(salt, 16).ok())
 }
 
 pub fn parse_hold(text: &str) -> Option<(SegmentId, u32)> {
@@ -102,10 +113,12 @@ impl Writer {
         let (blank, name) = (blank::name(former), name(id));
         let file = disk.open(&blank, Access::Write)?;
         let layout = Layout::read(&*file, &mut pool.take(BLOCK, false))?;
-        if layout == Layout::Fresh {
+        let Layout::Reused { salt } = layout else {
             return Err(io::Error::other("its lead is damaged"));
-        }
-        disk.rename(&blank, &name)?;
+        };
+        // The first append syncs both names.
+        disk.open(&salt_name(id, salt), Access::Create)?;
+        (disk.rename(&blank, &name)).inspect_err(|_| _ = disk.remove(&salt_name(id, salt)))?;
         Ok(Self {
             id,
             end: layout.mark_bytes(),

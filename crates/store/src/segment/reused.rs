@@ -31,9 +31,16 @@ impl Layout {
         Ok(Self::of(&block[..filled]))
     }
 
-    /// A lead with more than one flipped bit hides the frames.
+    /// A lead with more than one flipped bit passes for none, so [the salt's file](super::salt_name) comes first.
     pub fn of(first_block: &[u8]) -> Self {
         Header::read_mark(first_block, LEAD).map_or(Self::Fresh, |salt| Self::Reused { salt })
+    }
+
+    pub fn salt(self) -> Option<u64> {
+        match self {
+            Self::Fresh => None,
+            Self::Reused { salt } => Some(salt),
+        }
     }
 
     /// The length of the lead, and of an end mark.

@@ -17,7 +17,7 @@ use crate::segment::reused::Layout;
 use crate::segment::table::{Entry, Frame};
 
 /// Salts are random, and so are segments' numbers from here on. Lower ones may have been counted from zero.
-const LEAST_RANDOM_STREAM: u64 = 1 << 32;
+pub const LEAST_RANDOM_STREAM: u64 = 1 << 32;
 
 /// The sound pieces of those frames. Each `Frame` is a run of them.
 #[derive(Default)]

@@ -350,26 +350,33 @@ fn a_flipped_bit_in_a_header_does_not_pass_for_a_torn_write() {
 }
 
 #[test]
-fn nor_does_a_wiped_header_cost_the_frames_after_it() {
+fn a_wiped_header_costs_no_frame_after_it() {
     let wipe = |header: &mut [u8]| header[..512].fill(0);
     let served = served_after_crash(random_numbers, RANDOM_SEGMENT, wipe);
     assert_eq!(served, [true, false, true]);
 }
 
-/// Releases before 0.5.0 numbered their segments from 0.
+/// Releases before 0.5.0 numbered their segments from 0, and no start may search those.
 #[test]
-#[should_panic(expected = "the sound frame is not found")] // Expected to fail
-fn nor_does_it_in_a_segment_with_a_low_number() {
+fn a_segment_with_a_low_number_is_rewritten_under_a_random_one() {
     let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
     flows.iter().for_each(|&flow| host.save(flow));
     drop(host);
-    disk.lose_journal();
-    disk.edit(SEGMENT, |bytes| bytes[BLOCK..][..512].fill(0));
     let host = Host::on(&disk, random_numbers());
-    assert!(host.serves(flows[0]));
-    assert!(host.serves(flows[2]), "the sound frame is not found");
+    eventually("it is rewritten", || {
+        !disk.files().contains(&SEGMENT.into())
+    });
+    drop(host);
+    disk.lose_journal();
+    let numbers = disk
+        .files()
+        .into_iter()
+        .filter_map(|it| it.strip_prefix("segment-")?.parse().ok());
+    assert!(numbers.min() >= Some(1u64 << 32));
+    let host = Host::on(&disk, random_numbers());
+    assert!(flows.iter().all(|&flow| host.serves(flow)));
 }
 
 /// Damages the first of three frames' header, releases the second, and loses the journal. Says which are then served.

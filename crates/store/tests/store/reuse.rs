@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use tagflow_store::disk::BLOCK;
+use tagflow_store::disk::{BLOCK, Disk};
 
 use super::journals::put_back_journal;
 use super::*;
@@ -99,7 +99,7 @@ fn released_bytes_that_imitate_the_next_segments_frames_never_pass_for_them() {
 }
 
 #[test]
-fn nor_do_those_behind_a_lost_header_in_a_segment_whose_number_can_be_guessed() {
+fn a_flows_bytes_pass_for_no_frame_behind_a_lost_header_if_the_number_can_be_guessed() {
     let (disk, flow) = (MemoryDisk::default(), ballast());
     let options = Options {
         first_segment: 1,
@@ -127,16 +127,32 @@ fn a_flipped_bit_in_a_lead_hides_no_flow() {
 }
 
 #[test]
-#[should_panic(expected = "the sound frame is not found")] // Expected to fail
-fn nor_do_two_flipped_bits() {
-    let ((disk, mut host), flow) = (with_blank(), Flow::new(1, 0, 100));
-    host.save(flow);
-    drop(host);
-    disk.lose_journal();
-    assert!(disk.has_reused("segment-"));
-    disk.edit("segment-00000001", |file| file[9] ^= 3);
-    let host = Host::on(&disk, options());
-    assert!(host.serves(flow), "the sound frame is not found");
+fn a_wiped_lead_hides_no_flow_and_lets_no_old_bytes_pass_for_frames() {
+    for is_of_format_4 in [false, true] {
+        let ((disk, mut host), flow) = (with_blank_of(&imitations()), Flow::new(1, 0, 100));
+        host.save(flow);
+        drop(host);
+        assert!(disk.has_reused("segment-"));
+        if is_of_format_4 {
+            disk.remove(&salts(&disk)[0]).unwrap();
+            drop(Host::on(&disk, options()));
+        }
+        disk.lose_journal();
+        disk.edit("segment-00000001", |file| file[..BLOCK].fill(0));
+        let mut host = Host::on(&disk, options());
+        assert!(host.serves(flow) && host.found.flows.len() == 1);
+        host.store.discard(flow.key.ticket);
+        host.set("key", None);
+        eventually("its salt is gone", || salts(&disk).is_empty());
+    }
+}
+
+fn salts(disk: &MemoryDisk) -> Vec<String> {
+    Vec::from_iter(
+        disk.files()
+            .into_iter()
+            .filter(|it| it.starts_with("segment-salt-")),
+    )
 }
 
 #[test]
