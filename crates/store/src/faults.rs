@@ -169,6 +169,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.disk.detach();
     }
 
+    fn accept_empty(&self) {
+        self.disk.accept_empty();
+    }
+
     fn is_replaced(&self) -> bool {
         self.disk.is_replaced()
     }

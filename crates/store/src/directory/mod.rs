@@ -15,7 +15,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom, StatxFlags};
@@ -55,6 +55,8 @@ pub(crate) struct Directory {
     attached: Latch<Option<Arc<Attached>>>,
     /// What was mounted there when an attempt to attach began, until it is detached.
     tried: Latch<Option<Arc<Mount>>>,
+    /// An operator has said that whatever is there is meant.
+    is_added: AtomicBool,
     /// How often it has been detached.
     detachments: AtomicU32,
     /// The other file systems on its path, which show through if its own is unmounted.
@@ -98,6 +100,7 @@ impl Directory {
             mounts,
             attached: Latch::default(),
             tried: Latch::default(),
+            is_added: false.into(),
             detachments: 0.into(),
             beneath: Latch::default(),
             point: Latch::default(),
@@ -130,6 +133,14 @@ impl Directory {
                 "nothing is mounted at {}: mount its disk, or to use the file system beneath, put \
                  an empty file {FORMAT_PREFIX}{FORMAT_VERSION} in the directory and restart",
                 point.display()
+            );
+            return Err(io::Error::other(cause)).to("use", &name);
+        }
+        if self.mounts.needs_adding(&path) && !self.is_added.load(SeqCst) {
+            let cause = format!(
+                "its volume has been in use, and is now empty: mount the right one and restart, or if it is a \
+                 new disk, run `tagflow disk add {name}`. If no other directory works, put an empty file \
+                 {FORMAT_PREFIX}{FORMAT_VERSION} in it instead"
             );
             return Err(io::Error::other(cause)).to("use", &name);
         }
@@ -307,6 +318,10 @@ impl Disk for Directory {
         let _before = current.replace(attached.clone());
         drop(current);
         self.mark(&attached).to("write in", &self.name())
+    }
+
+    fn accept_empty(&self) {
+        self.is_added.store(true, SeqCst);
     }
 
     fn detach(&self) {

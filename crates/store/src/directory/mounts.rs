@@ -29,6 +29,8 @@ pub struct Mounts {
     pub remembered: BTreeSet<String>,
     /// When each was first seen mounted.
     since: BTreeMap<String, SystemTime>,
+    /// Where a [blind volume](blind_volume) has had a directory of the store, and now has none.
+    emptied: BTreeSet<PathBuf>,
     /// The state directories that are to hear of disks which are mounted later.
     pub states: Vec<PathBuf>,
 }
@@ -76,6 +78,7 @@ impl Mounts {
                 awaited.extend(deeper_markers(&mount));
             }
         }
+        let emptied = note_blind_volumes(&answering, &since, &mut remembered);
         let all_answer = answering.len() == directories.len();
         let stays = |it: &&String| !all_answer || !beneath.contains(it) || wanted.contains(it);
         remembered.extend(since.keys().filter(stays).cloned());
@@ -87,6 +90,7 @@ impl Mounts {
             binds: Vec::from_iter(binds.into_iter().map(|(_, source, point)| (source, point))),
             remembered,
             since,
+            emptied,
             states: Vec::new(),
         }
     }
@@ -119,6 +123,12 @@ impl Mounts {
         let awaited = awaited
             .or_else(|| (spellings(directory).chain(sources())).find_map(|it| self.bare_bind(&it)));
         (awaited.or_else(|| self.bare_volume(directory))).filter(|_| !has_store(directory))
+    }
+
+    /// Whether `directory` is empty, in a volume that may as well be a new disk as show the wrong directory.
+    pub fn needs_adding(&self, directory: &Path) -> bool {
+        !has_store(directory)
+            && blind_volume(directory).is_some_and(|it| self.emptied.contains(&it))
     }
 
     /// Where a bind mount has been seen above `path`, and nothing is mounted now.
@@ -201,6 +211,34 @@ fn answering<'a>(directories: &[&'a Path]) -> Vec<&'a Path> {
 fn volume_of(directory: &Path) -> Option<Mount> {
     let mount = Mount::under(&std::path::absolute(directory).ok()?);
     mount.filter(|mount| mount.point.parent().is_some())
+}
+
+/// Where the volume with this directory is mounted, if it is part of a file system that is not in sight, as in a
+/// container. Nothing here then shows whether a bind mount behind it has been made.
+fn blind_volume(directory: &Path) -> Option<PathBuf> {
+    let volume = volume_of(directory).filter(|it| it.sources().is_empty());
+    volume.map(|it| it.point)
+}
+
+/// Has the blind volumes of several `remembered`. Returns those that were `known` before, and have no store.
+fn note_blind_volumes(
+    directories: &[&Path],
+    known: &BTreeMap<String, SystemTime>,
+    remembered: &mut BTreeSet<String>,
+) -> BTreeSet<PathBuf> {
+    let mut volumes = BTreeMap::<_, bool>::new();
+    for directory in directories {
+        *volumes.entry(blind_volume(directory)).or_default() |= has_store(directory);
+    }
+    let (has_several, mut emptied) = (volumes.len() > 1, BTreeSet::new());
+    for (point, has_store) in volumes {
+        if let Some(point) = point.filter(|_| has_several) {
+            let name = marker(&point.join("\0volume"));
+            emptied.extend((!has_store && known.contains_key(&name)).then_some(point));
+            remembered.insert(name);
+        }
+    }
+    emptied
 }
 
 /// A path and its ancestors, short of the nearest where another file system is mounted.

@@ -297,6 +297,10 @@ impl Disk for Watched<dyn Disk> {
         let _ = self.call(Kind::Other, detach);
     }
 
+    fn accept_empty(&self) {
+        self.inner().accept_empty();
+    }
+
     fn is_replaced(&self) -> bool {
         self.inner().is_replaced()
     }

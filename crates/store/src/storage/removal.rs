@@ -190,6 +190,7 @@ fn start(storage: &Storage, ledger: &Ledger, number: VolumeId, gives_up: bool) {
 pub fn cancel(storage: &Arc<Storage>, directory: &Path) -> Result<(), Obstacle> {
     let number = volume_named(storage, directory)?;
     let (volume, mut ledger) = (&storage.volumes[number], storage.ledger.lock());
+    volume.disk.accept_empty();
     if volume.leave.lock().take().is_none() {
         return Ok(());
     }

@@ -39,7 +39,7 @@ enum Action {
         #[command(flatten)]
         connect: Connect,
     },
-    /// Use whatever is mounted at a removed disk's path, or cancel a removal
+    /// Use whatever is mounted at a removed or emptied disk's path, or cancel a removal
     Add {
         /// A directory of storage.dir
         directory: PathBuf,
