@@ -92,3 +92,9 @@ What 0.3.0 has punched or compacted does not describe itself, so the first start
 A start without the journal frees nothing that it cannot account for, as in a segment that has yet to be. It leaves a `.kept-from-` file, and each start logs it.
 Those bytes are read again if a directory whose journal has them is listed again. To free them, remove that file and restart.
 While a disk has no room for that file, the host serves what it has found, and writes no journal, as on a [full disk](../docs/storage.md#faults).
+
+## Copies with no time of birth
+
+Since 0.7.0 a mark has a digest of its file's handle if there is no time of birth, on NFS, ext2 to ext4 and XFS. Unlike an inode's number, a handle has a generation, so a copy that takes its deleted original's inode still differs.
+A file is the original if either number matches, so a kernel that begins to give times of birth makes no copy of it. Other file systems' handles may change with each mount, and are not used.
+We tested ext4 with small inodes, and no NFS. A server that changes its handles makes its directories count as copies once.

@@ -205,8 +205,8 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.disk.rename(from, to)
     }
 
-    fn born(&self, name: &str) -> io::Result<Option<u64>> {
-        self.disk.born(name)
+    fn birthmarks(&self, name: &str) -> io::Result<Vec<u64>> {
+        self.disk.birthmarks(name)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -3,6 +3,7 @@
 //! that still leads here.
 
 pub mod abandoned;
+pub mod birthmarks;
 pub mod mountinfo;
 pub mod mounts;
 pub mod watch;
@@ -16,7 +17,6 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
-use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
@@ -267,13 +267,6 @@ fn devices(path: &Path) -> Vec<u64> {
     Vec::from_iter(points.filter_map(|point| Some(point.metadata().ok()?.dev())))
 }
 
-/// As [`Disk::born`].
-pub(crate) fn born(file: &fs::File) -> io::Result<Option<u64>> {
-    let created = file.metadata()?.created().ok();
-    let age = created.and_then(|created| created.duration_since(UNIX_EPOCH).ok());
-    Ok(age.map(|age| age.as_nanos() as u64))
-}
-
 /// Creates a directory and its missing parents so that they outlast a power cut.
 fn create_durably(path: &Path) -> io::Result<()> {
     let missing = path
@@ -363,10 +356,10 @@ impl Disk for Directory {
         Ok(rustix::fs::renameat(handle, from, handle, to)?)
     }
 
-    fn born(&self, name: &str) -> io::Result<Option<u64>> {
+    fn birthmarks(&self, name: &str) -> io::Result<Vec<u64>> {
         // The file may be an operator's, which the daemon cannot open.
         let (handle, flags) = (&self.attached()?.handle, OFlags::PATH | OFlags::CLOEXEC);
-        born(&rustix::fs::openat(handle, name, flags, Mode::empty())?.into())
+        birthmarks::of(&rustix::fs::openat(handle, name, flags, Mode::empty())?.into())
     }
 
     fn sync(&self) -> io::Result<()> {

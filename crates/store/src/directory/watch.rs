@@ -331,9 +331,9 @@ impl Disk for Watched<dyn Disk> {
         self.call(Kind::Other, move |disk| disk.rename(&from, &to))
     }
 
-    fn born(&self, name: &str) -> io::Result<Option<u64>> {
+    fn birthmarks(&self, name: &str) -> io::Result<Vec<u64>> {
         let name = name.to_owned();
-        self.call(Kind::Other, move |disk| disk.born(&name))
+        self.call(Kind::Other, move |disk| disk.birthmarks(&name))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -1,9 +1,10 @@
 //! The one fact that a directory keeps apart from its journal: which journal it has, and how far that
-//! has come. It is the name of an empty file, the *mark*, which also has that file's own time of birth.
+//! has come. It is the name of an empty file, the *mark*, which also has that file's own
+//! [birthmark](Disk::birthmarks).
 //!
 //! - A move of the `segment-*` files leaves the mark behind, without its journal.
 //! - A backup that is copied over the directory takes no name away, so the mark is ahead of the journal.
-//! - A copy of the mark is born later than its name says. No `chown`, mount or restart changes that time.
+//! - A copy of the mark has another birthmark than its name says. No `chown`, mount or restart changes that.
 //! - A backup of a busy host can miss a file that is renamed each second. So each start also leaves a *fixed*
 //!   mark, with a count of 0, which can show a copy but never an original.
 //!
@@ -19,7 +20,7 @@ use crate::index::SegmentId;
 use crate::options::Options;
 
 pub const PREFIX: &str = "reached-";
-/// A mark's name until its time of birth is known.
+/// A mark's name until its birthmark is known.
 const UNBORN: &str = "reached-new";
 
 /// How far the mark may lag behind the journal.
@@ -43,7 +44,7 @@ impl Mark {
         Ok(Some(Self {
             journal: Name { disk: id, start },
             count,
-            is_copy: is_copy(born, disk.born(file)?),
+            is_copy: is_copy(born, &disk.birthmarks(file)?),
         }))
     }
 
@@ -58,9 +59,9 @@ impl Mark {
     }
 }
 
-/// Whether a file that was `born` at this time is a copy of the one whose time was `noted`, or 0 if it had none.
-pub fn is_copy(noted: u64, born: Option<u64>) -> bool {
-    noted != 0 && born.is_some_and(|born| born != noted)
+/// Whether a file with these `birthmarks` is a copy of the one whose first was `noted`, or 0 if it had none.
+pub fn is_copy(noted: u64, birthmarks: &[u64]) -> bool {
+    noted != 0 && !birthmarks.is_empty() && !birthmarks.contains(&noted)
 }
 
 /// Hexadecimal numbers between hyphens.
@@ -139,7 +140,8 @@ impl Reached {
                 self.file.insert(UNBORN.into())
             }
         };
-        let (Name { disk: id, start }, born) = (journal, disk.born(old)?.unwrap_or(0));
+        let (Name { disk: id, start }, born) =
+            (journal, disk.birthmarks(old)?.first().map_or(0, |it| *it));
         let new = format!("{PREFIX}{id:016x}-{start:016x}-{count:x}-{born:x}");
         disk.rename(old, &new)?;
         *old = new;

@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::{fs, io};
 
-use crate::directory::born;
+use crate::directory::birthmarks;
 use crate::directory::mounts::{FORMAT_PREFIX, names};
 use crate::disk::Disk;
 use crate::journal::reached::{is_copy, parse_fields};
@@ -12,7 +12,7 @@ use crate::journal::stem_of;
 
 pub const PREFIX: &str = "restore-";
 const MARKED: &str = "restore-marked";
-/// The file's time of birth follows, so that a backup which has it accepts no later restore.
+/// The file's birthmark follows, so that a backup which has it accepts no later restore.
 const ACCEPTED_PREFIX: &str = "restore-accepted-";
 const UNBORN: &str = "restore-new";
 
@@ -37,7 +37,10 @@ impl Restore {
         let file = fs::File::create(&unborn)?;
         let name = match self {
             Self::Marked => MARKED.to_owned(),
-            Self::Accepted => format!("{ACCEPTED_PREFIX}{:x}", born(&file)?.unwrap_or(0)),
+            Self::Accepted => format!(
+                "{ACCEPTED_PREFIX}{:x}",
+                birthmarks::of(&file)?.first().unwrap_or(&0)
+            ),
         };
         fs::rename(unborn, directory.join(&name))?;
         for earlier in names(directory) {
@@ -52,7 +55,9 @@ impl Restore {
     pub(crate) fn read(disk: &dyn Disk, file: &str) -> io::Result<Option<Self>> {
         Ok(
             match file.strip_prefix(ACCEPTED_PREFIX).and_then(parse_fields) {
-                Some([noted]) => (!is_copy(noted, disk.born(file)?)).then_some(Self::Accepted),
+                Some([noted]) => {
+                    (!is_copy(noted, &disk.birthmarks(file)?)).then_some(Self::Accepted)
+                }
                 None => (file == MARKED).then_some(Self::Marked),
             },
         )

@@ -364,11 +364,11 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
-    fn born(&self, name: &str) -> io::Result<Option<u64>> {
+    fn birthmarks(&self, name: &str) -> io::Result<Vec<u64>> {
         let state = self.state();
         state.answer()?;
         let file = state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Some(state.files[*file].born))
+        Ok(vec![state.files[*file].born])
     }
 
     fn sync(&self) -> io::Result<()> {
