@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail
+# Shows assumption A5
 """A backup that overtakes the writer of a reused segment has old bytes in whole flows.
 
 Promise: storage.md, a backup "restored from files" goes on as the host. known-issues.md admits the damage.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail
+# Shows assumption A6
 # Mechanism: the store's files
 # Upgrades from c847ee3
 """Flows that 0.3.0 has punched around or compacted should be read without the journal, as later ones are."""

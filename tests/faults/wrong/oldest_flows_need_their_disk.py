@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail
+# Shows assumption A6
 """A flow of 0.2.0 whose disk is lost before its first read should be fetched again, as later ones are."""
 
 import os
