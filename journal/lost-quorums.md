@@ -1,16 +1,89 @@
-# What a lost quorum leaves open
+# What outlasts a lost quorum
 
-These cases are beyond the table of what may fail. Each has a test that is expected to fail. Only the last is shown to be beyond any fix. The others have a design here.
+## The problem
 
-## A verdict that was overruled
+The register is sound while fewer than a quorum lose state. Beyond that, 0.6.0 saw the loss and guarded only undecided records. It still denied IDs, and trusted any verdict that it found.
+Neither the soak nor the walk ever lost a quorum, so nothing searched this space.
 
-A steward writes a verdict to a minority, and the others choose another without hearing of it. They are then wiped or destroyed. The survivors have just what they would have if their verdict had been chosen.
+`tests/control/lost_state` does. It plays each mix of intact, restored, empty and destroyed keepers on 1, 2, 3, 4 and 6 stable hosts, and 141 seeded mixes on nine. Each is played with no move, with one before the loss and with one after, and with stewards that outlive the loss or do not.
+A case has up to 24 coflows with flows: plain, with two copies, independent and rerouted. One in six is complete at the backup, and the others are completed by the majority in the instant before the loss. That is the worst case for availability.
 
-Refusing would do. The steward could write a second time, to say that the verdict is chosen, and a lost quorum's survivors would give no verdict without that.
-It costs a message and a write at each keeper, for each coflow that is not released first. A true verdict would also be refused if the quorum died between the two writes, so "a verdict stands while any keeper remembers it" would go.
-A mark by the steward that fails to get its verdict chosen costs nothing, but misses one that dies first.
+| Of the 1,532 cases on 1 to 4 hosts and on nine | 0.6.0 | Now |
+|---|---|---|
+| Deny a coflow, and admit its ID again | 434 | 0 |
+| Give a second verdict | 160 | 0 |
+| Delete a flow's last copy | 153 | 0 |
+| Wait for an operator | 1,246 | 1,270 |
+| Refuse a client's own new ID | 8 | 763 |
+| Coflows that end with no verdict, of 36,368 | 4,755 | 8,766 |
 
-## A wiped quorum
+The settled verdict costs the last row, and the date the one before. Neither costs anything within the table of what may fail, which the search asserts. The 24 more waits are [the wiped root's](wiped-root.md).
+On six hosts 0.6.0 denied a coflow in 807 of 2,010 cases, and gave a second verdict in 360. Its column is from a draft of the search that judged new IDs at every worker.
+
+## Rule: only a settled verdict outlasts a lost quorum
+
+A steward writes a verdict to a minority, and the others choose another without hearing of it. They are then lost. The survivors have just what they would have if their verdict had been chosen.
+
+| Option | Why not, or what it costs |
+|---|---|
+| A steward that fails to get its verdict chosen marks it | It misses one that dies first |
+| No verdict outlasts a lost quorum | It withholds months of verdicts that can be proved |
+| Any later write also settles the verdict | A status repeats the value and needs no sync. It would then need one, on the path of a short stage |
+| **A write of its own, half a second after the verdict is chosen** | Chosen. One sync at each keeper, for each coflow that is not released by then. A lost quorum withholds the last half second's verdicts |
+
+The record marks the *unsettled* verdict, so that those of older releases count as settled. A lone keeper's vote is the choice, so it never pays. A release needs no mark, since one that is chosen leaves the register.
+
+The first sketch timed the write from the last chosen write, so a client that polled could put it off for ever. It also exempted two keepers. That is wrong only if a backup with an unchosen verdict is restored after a wipe, but it was one more case to know.
+
+Releasing a coflow that had gone back used to fail it with `released`. The soak showed that to be a second verdict, to a client that had heard `complete`. It now gets none.
+
+## Rule: a lost quorum dates its loss
+
+Two wiped keepers of three, beside one that missed an admission, see an unused ID. So the loss gets a date, and IDs that could have been admitted by then are refused.
+
+| Question | Answer | Why |
+|---|---|---|
+| Where is the date kept? | In the group's tenure | The sketch put it in the host's low-water mark, from where recalls spread it to groups that had lost nothing |
+| Which IDs does it bar? | Those dated up to a day later | An ID may be admitted a day early. So clients' own IDs are refused for a day |
+| Which go on? | Those whose issue one keeper of every quorum has heard of, in its present boot | The mark in an issued ID is not enough, since a fast clock dates it past the recovery. The sketch needed every keeper's word, so one restart refused it |
+| Is a date in the future lowered? | No | A slow clock would erase it. After a fast one, own IDs wait, and issued ones go on |
+
+What we found on the way:
+
+| Case | Rule |
+|---|---|
+| A member takes `conflict` for proof that its draft is dead, and deletes saved flows | Members get `expired` |
+| A steward sleeps through the loss and the recall, and then writes its old record to keepers that are sure again | They refuse a record from before the date that they lack. A term that finds one at a single keeper sends it back |
+| A survivor has heard of an ID's issue, and the destroyed admitted it | A move that brings a later date clears such word |
+| A read of a forgotten batch said that the coflow has no such flow | It answers `conflict` |
+| A host with no vote never hears that keepers have restarted, so they ignore its word of an issue | It trusts a boot only while its link shows the same, which costs an idle one a round trip. A keeper also answers stale word with its boot |
+| Beside a dead mate, `handovers_left` fell to 0 while a keeper still counted as lost. The soak's operator then copied the next disk, and four of six added up | The gauge counts each group with a loss, and an unconfirmed copy |
+
+We first had such a host forget all boots when its chain recorded a restore. It learns of that up to a beat late, and a wiped quorum outside the root records none.
+To have the keepers tell every host would take 16 million handshakes after the restore of 4,000. So a stable host that shares no group with an ID's keepers can have its first issued ID refused.
+
+## Two seeds that failed under the sketch
+
+The sketch failed seeds 1261 and 1310 of 2,000, where 0.6.0 failed none. With every message traced, neither sent a record back. The settling write had only shifted the timing.
+
+| Seed | Cause |
+|---|---|
+| 1261, a false `host_lost` | Five founders were restored or had been down since the first epoch, and the sixth was down. They knew none of the newcomers, so a newcomer's steward found one silent. That is the known issue of a host that has missed the growth |
+| 1310, a wait without end | A former receiver's disk was in doubt when a source went missing. The search counted on that disk for a host timeout, and nothing searched again. That was a bug of 0.6.0, now fixed |
+
+## A dispute that stays
+
+A live coflow is disputed if a keeper that has dropped later tombstones lacks it, and the others have restarted. If it was released, missed by one and forgotten unnoticed by two, the disks are the same. So a fix needs a new fact, and we found none that is both safe and whole:
+
+| Fact | Why not |
+|---|---|
+| When each holder was last sure, against when the dropped releases were made | It compares two hosts' clocks, so a wrong one could undo a release |
+| A mark on long-lived records, whose tombstones get a queue of their own | Two more writes for each, a second mark through every recall and move, and the same dispute once that queue overflows |
+| The keeper lists the live IDs below its mark | It passes the test, which deletes one record by hand. It does nothing for a keeper that missed the coflow |
+
+A replaced or restored disk does not lead there. The first takes the record with its mates' mark, and the second has an older mark.
+
+## A wiped quorum, as it stood in 0.6.0
 
 Two wiped voters of three, beside one that missed the growth, see what they would if the cluster had never grown. Beside one that missed an admission, they see an unused ID. So only an operator can tell, and waiting for one would do:
 
@@ -34,3 +107,7 @@ Let every keeper go back to a snapshot, with all else on its machine. Each then 
 Only state outside the snapshots can tell: `restore mark`, or a host that did not go back.
 
 If only the disks go back, the `witness` file is such state. It now changes only with a move. To show a forgotten vote it would have to be written before each vote is sent, for each disk. That is possible, and is not built.
+
+## Lines
+
+The two rules and the gauge add 370 lines to the protocol, and delete 68.
