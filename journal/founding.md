@@ -87,4 +87,4 @@ The chart founds only on `may-found`, which it then deletes. That replaces its d
 The hour, the listening for calls and the time of change were to go too. They stay, because emptying the file does nothing for its copies, and a tool that installs a machine again brings one. Without them
 `kept_founder_files_found_again.py` and `image_of_init_founds_again_with_no_cut.py` have nothing to pass by. A kept copy that no call reaches is an assumption of the guarantees.
 
-**Cost in availability.** A lone host that is wiped in its first hour now waits, as it did later. So does a cluster whose disks are all wiped. An install by Helm takes one more command. About 15 lines of the product were added, and 70 deleted.
+**Cost in availability.** A lone host that is wiped in its first hour now waits, as it did later. So does a cluster whose disks are all wiped. An install by Helm takes one more command. 23 lines of the product were added, and 74 deleted.

@@ -41,7 +41,7 @@ Format 5 has a change of its own for a restore, and a list of them in the snapsh
 Dates and epochs stay as they were, so witness files and handshakes still compare. The token used to count against the limit of 256. Hosts that apply one entry under different releases can thus differ in which revoked token they have dropped, which admits nobody either way.
 
 The witness had a *tripwire*: a file that 0.5.0 happened to delete, to show that it had run since and might have restored a backup without recording that. No release goes back now, so there was nothing to store, and the witness always counts.
-To ignore older witness files once would have missed a snapshot that is put back just before the upgrade. The cost falls on a cluster that went back from 0.6.0 to 0.5.0 and was restored there: its hosts can wait at the upgrade, and ask for `restore accept`.
+To ignore older witness files once would have missed a snapshot that is put back just before the upgrade. The cost falls on a cluster that went back from 0.6.0 to 0.5.0 and was restored there: its hosts can wait at the upgrade, and ask for `restore accept`. 159 lines of the product were added, and 173 deleted.
 
 ## What is left
 

@@ -33,4 +33,4 @@ That is a wiped root beside three hosts that may have missed anything, so the wa
 A root whose quorum is wiped answers `unavailable` until one `tagflow restore accept`, where it used to recover alone. That includes a wiped lone voter with transient peers, and an upgrade from host lists in which no root voter has an old disk.
 Within the table of what may fail it costs nothing: `wiped.rs` wipes, restores and gives up a disk of every host in turn, among 2 to 9 hosts, and then cuts all power.
 
-About 250 lines of the product were added and 140 deleted, most of the latter moved to `membership/seconding.rs`.
+314 lines of the product were added and 180 deleted, most of the latter moved to `membership/seconding.rs`.
