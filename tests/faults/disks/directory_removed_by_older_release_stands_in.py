@@ -2,11 +2,12 @@
 # Upgrades from 2b4d0621
 """As removed_directory_stands_in_for_late_disk, but 0.5.0 removes the directory, and the host is then upgraded.
 
-While the disk is not mounted, a complete coflow should give `unavailable`, and gives `not_found`.
+While the disk is not mounted, a complete coflow should give `unavailable`.
 With --control the operator empties the directory before mounting the disk. It needs tests/faults/isolate.
 """
 
 import os
+import re
 import shutil
 import sys
 
@@ -26,6 +27,8 @@ with SecondDisk(1) as c:
     c.stop(0)
     rig.BINARY = pool.BINARY = NEW
     c.start_with(0, "b")
+    waiting = c.submit(0, {"open": True})[2]["message"]
+    assert c.command(0, *re.search(r"`tagflow (disk remove \S+)`", waiting)[1].split())
     assert c.settled()
     c.stop(0)
     if "--control" in sys.argv:

@@ -18,7 +18,7 @@ with Site(1) as c:
     c.stop(0)
     c.start_on("a")
     join(c, [1, 2])
-    url = c.save(1, 2, 100)[0]
+    url = c.save(1, 2, 100, issued=True)[0]
     c.stop(0)
     cut([0], [1, 2])
     c.start_on("b")
