@@ -18,7 +18,8 @@ A case has up to 24 coflows with flows: plain, with two copies, independent and 
 | Coflows that end with no verdict, of 36,368 | 4,755 | 8,766 |
 
 The settled verdict costs the last row, and the date the one before. Neither costs anything within the table of what may fail, which the search asserts. The 24 more waits are [the wiped root's](wiped-root.md).
-On six hosts 0.6.0 denied a coflow in 807 of 2,010 cases, and gave a second verdict in 360. Its column is from a draft of the search that judged new IDs at every worker.
+On six hosts 0.6.0 denied a coflow in 807 of 2,010 cases, and gave a second verdict in 360. Now none does. Two cases there, 6:1466 and 6:1467, stay unavailable as they did in 0.6.0: five hosts are destroyed, and the sixth has a backup from before a move. Their cause is not traced.
+The column of 0.6.0 is from a draft of the search that judged new IDs at every worker.
 
 ## Rule: only a settled verdict outlasts a lost quorum
 
