@@ -104,7 +104,17 @@ pub async fn bind_late_sources(app: &App, id: CoflowId, caller: &Caller) -> Resu
         stage = Logging::Reading;
         let coflow = tagflow_protocol::CoflowId(id.into_bytes());
         app.engine.look_for_sources(coflow).await?;
-        log_sums(app, id, caller, &mut stage).await
+        // One whose opening was doubted is opened again, and may then need this call too.
+        let looks = async {
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                app.engine.look_for_sources(coflow).await?;
+            }
+        };
+        tokio::select! {
+            logged = log_sums(app, id, caller, &mut stage) => logged,
+            stopped = looks => stopped,
+        }
     };
     let patience = Duration::from_millis(app.engine.config().limits.call_timeout_ms);
     timeout(patience, steps).await.unwrap_or_else(|_| {
