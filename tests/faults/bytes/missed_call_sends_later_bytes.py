@@ -52,7 +52,7 @@ with Cluster(6) as c:
         calls = miss(c, fault, lambda: [name(*it) for it in CASES], meanwhile)
         for call, (change, _) in zip(calls, CASES):
             end = call.end(OLD)
-            assert call.future.result()[0] == 200, end
+            assert call.future.result()[0] == 200, (fault, call.future.result())
             if end != ("ok" if change is left_alone else "source_changed"):
                 wrong.append(f"{fault}, {change.__name__}: {end}")
 finish(not wrong, "; ".join(wrong) or "only the files that were left alone complete")

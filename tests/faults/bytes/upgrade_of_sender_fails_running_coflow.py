@@ -16,7 +16,9 @@ with rig.Cluster(4) as c:
     c.boot()
     path = c.file("job/map0/part0", data := os.urandom(rig.MIB) * 250)
     flows = [{"from": 3, "to": 1, "path": path}]
-    url, status, answer = c.submit(0, {"flows": flows, "await_senders": True})
+    # Beside a writer, 0.6.0 logs the sum before it answers, however busy the machine is.
+    with open(path, "r+b"):
+        url, status, answer = c.submit(0, {"flows": flows, "await_senders": True})
     assert status == 200, answer
     time.sleep(0.7)
     c.stop(3)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/sources.md: a call "waits for as long as the sender gets on". So with no fault, a closed file on overlayfs is sent.
+"""docs/sources.md: a call waits until its sources are bound. So with no fault, a closed file on overlayfs is sent.
 
 A hundred stages are submitted at once. Each names 300 small, finished files of one sender, whose root is an overlay, as in a container.
 `--control` has them on ext4. It needs root.
@@ -29,7 +29,7 @@ with Cluster(6) as c, ThreadPoolExecutor(STAGES) as pool:
     manifest = {"flows": [{"from": 0, "to": 1, "path": it} for it in paths]}
 
     def stage(number):
-        url, status, body = c.submit(number % 6, manifest)
+        url, status, body = c.submit_until_bound(number % 6, manifest)
         return c.outcome(number % 6, url, 60) if status == 200 else body["code"]
 
     ends = collections.Counter(pool.map(stage, range(STAGES)))

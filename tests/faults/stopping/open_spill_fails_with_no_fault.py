@@ -45,7 +45,7 @@ with Cluster(3) as c:
     if SLOW:
         c.daemons[0].send_signal(signal.SIGSTOP)
         threading.Timer(0.25, c.daemons[0].send_signal, [signal.SIGCONT]).start()
-    url, status, body = c.submit(2 if SLOW else 0, {"flows": flows})
+    url, status, body = c.submit_until_bound(2 if SLOW else 0, {"flows": flows})
     if status == 200:
         body = c.call(0, "GET", url + "?wait_ms=50000")[1]
     done.set()

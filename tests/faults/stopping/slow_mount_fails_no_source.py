@@ -32,7 +32,7 @@ def scan(events):
 
 def send(paths):
     flow = {"from": 0, "to": 1, "extents": [{"path": path} for path in paths]}
-    url, _, body = c.submit(2, {"flows": [flow]})
+    url, _, body = c.submit_until_bound(2, {"flows": [flow]})
     return body.get("code") or c.outcome(2, url, 60)
 
 

@@ -59,7 +59,7 @@ with Cluster(3) as c:
     slices = {"prefix": "", "files": files, "first": 0, "end": 1}
     source = {"extents": extents} if "--control" in sys.argv else {"slices": slices}
     began = time.monotonic()
-    url, status, body = c.submit(
+    url, status, body = c.submit_until_bound(
         0, {"flows": [{"from": 0, "to": 1, **source}]}, timeout=300
     )
     assert status == 200, body

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/upgrades.md: verdicts, saved flows and unfinished coflows come through the upgrade from 0.4.0.
+"""docs/upgrades.md: verdicts, saved flows and unfinished coflows that have sums come through the upgrade from 0.4.0.
 
 Six hosts with two directories each were killed under 0.4.0, with a coflow in every state. Each host is killed
 again as soon as it has started under this release, while it rewrites its records. Last, a receiver loses its disks."""
@@ -142,12 +142,14 @@ with Upgraded(6) as c:
     put(urls["rerouted"] + "/reroutes/0", reroute())
     c.file("late", OTHER)
     for name, host, index, data in [
-        ("half sent", 5, 0, LINES),
         ("rerouted", 2, 0, SMALL),
         ("reopened", 5, 1, SMALL),
-        ("late", 4, 1, OTHER),
     ]:
         kept[name + " ends"] = completes(name) and read(host, urls[name], index) == data
+    # 0.4.0 has no sums of these, so nothing shows that their files are still their calls'.
+    for name in "half sent", "late":
+        failure = not completes(name) and status(urls[name])[1]
+        kept[name + " fails"] = "a release before 0.7.0" in str(failure)
     kept["read ends"] = completes("read") and has_pieces(2, urls["read"])
 
     c.kill(1)
