@@ -3,14 +3,15 @@
 
 A sender is paused or down while submissions and batches name its files. Straight after each answer, the file is left
 half-written by a writer that dies, or an older file is renamed over it, or it is left alone. In the last round every
-other host restarts too. Only the files that were left alone may complete, and they must.
+other host restarts too. Only the files that were left alone may complete, and they must. It needs root and nft.
 """
 
 import os
 from functools import partial
 
-from rig import Cluster, finish, new_id
-from rigs.absence import FRONT, Call, miss, one_flow
+from addressed import Site
+from rig import finish, new_id
+from rigs.absence import FRONT, RECEIVER, Call, miss, one_flow, sender_cut_from
 
 OLD, NEW = os.urandom(100_000), os.urandom(100_000)
 
@@ -44,12 +45,14 @@ def restart_others():
 
 CASES = [(it, b) for it in (half_written, replaced, left_alone) for b in (False, True)]
 wrong = []
-with Cluster(6) as c:
-    c.boot()
+with Site(6) as c:
+    c.found()
+    assert c.settled()
     for fault in "paused", "down", "all restart":
         c.save(0, 1, 1)
-        meanwhile = restart_others if fault == "all restart" else lambda: None
-        calls = miss(c, fault, lambda: [name(*it) for it in CASES], meanwhile)
+        # Once most keepers have restarted, all must answer. So the receiver cannot be paused.
+        more = (restart_others, sender_cut_from([RECEIVER])) * (fault == "all restart")
+        calls = miss(c, fault, lambda: [name(*it) for it in CASES], *more)
         for call, (change, _) in zip(calls, CASES):
             end = call.end(OLD)
             assert call.future.result()[0] == 200, (fault, call.future.result())

@@ -6,15 +6,13 @@ synced or not. Meanwhile each gets a second name and a new mode, and its directo
 entries. Its bytes never change, so every coflow must complete. It needs root, nft and loop devices.
 """
 
-import contextlib
 import os
 import time
 
-from addressed import Site, heal
+from addressed import Site
 from rig import finish, new_id
 from rigs import absence
 from rigs.absence import AWAY_S, SENDER, SYSTEMS, Call, mounted, one_flow, sync
-from rigs.operating import sh
 
 DATA, FAULTS = os.urandom(60_000), ("stopped", "killed", "paused", "cut off")
 KINDS = [
@@ -23,16 +21,6 @@ KINDS = [
     for is_synced in (False, True)
     for is_late in (False, True)
 ]
-
-
-@contextlib.contextmanager
-def cut_off():
-    rules = "ip saddr 127.0.1.1 ip daddr != 127.0.1.1 drop; ip daddr 127.0.1.1 ip saddr != 127.0.1.1 drop"
-    sh(
-        f"nft 'table ip cut {{ chain i {{ type filter hook input priority 0; {rules}; }}; }}'"
-    )
-    yield
-    heal()
 
 
 def draft(system, is_synced, _):
@@ -60,7 +48,8 @@ with Site(6) as c, mounted(c):
         }
         assert {it.future.result()[0] for it in calls.values()} == {200}
         absence.let_disks_rest()
-        with cut_off() if fault == "cut off" else absence.away(c, fault):
+        cut_off = absence.sender_cut_from(range(1, 6))
+        with cut_off if fault == "cut off" else absence.away(c, fault):
             for kind, folder in folders.items():
                 os.rename(folder + "/draft", folder + "/part")
                 calls[kind] = calls.get(kind) or Call(c, one_flow(folder + "/part"))

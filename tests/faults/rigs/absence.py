@@ -7,6 +7,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+from addressed import heal
+from machines import cut
 from rig import new_id
 from rigs.field import run
 
@@ -69,6 +71,14 @@ def away(c, fault, host=SENDER):
         c.start(host)
 
 
+@contextlib.contextmanager
+def sender_cut_from(hosts):
+    """For a `Site`."""
+    cut([SENDER], hosts)
+    yield
+    heal()
+
+
 def await_answer(c, call):
     """For a sender that is paused or down. If the call waits for it, it returns until just after the 200.
 
@@ -84,18 +94,18 @@ def await_answer(c, call):
     return call.url
 
 
-def miss(c, fault, make_calls, meanwhile=lambda: None):
+def miss(c, fault, make_calls, meanwhile=lambda: None, hindrance=None):
     """The sender is away while the calls are made, and until they are answered or `AWAY_S` have passed.
 
-    Nothing is sent until each call's `then` has run, and a sender that was down has then restarted once more.
-    So it is what the call recorded that must show any change.
+    A paused receiver, or else the `hindrance`, lets nothing be sent until each call's `then` has run,
+    and a sender that was down has then restarted once more. So it is what the call recorded that must show any change.
     """
     with contextlib.ExitStack() as held:
         with away(c, fault):
             calls = make_calls()
             wait([it.future for it in calls], AWAY_S)
             meanwhile()
-            held.enter_context(away(c, "paused", RECEIVER))
+            held.enter_context(hindrance or away(c, "paused", RECEIVER))
         wait([it.future for it in calls])
         if fault != "paused":
             c.kill(SENDER)
