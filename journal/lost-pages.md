@@ -40,12 +40,12 @@ Both builds had no link-time optimisation, and the three seeds shared four cores
 
 | File system | 0.6.0 | Now | Now, with a reader of every disk |
 |---|---|---|---|
-| ext4 | 56 of 267 | 0 of 265 | BUSY_EXT4 |
-| tmpfs | 67 of 282 | 0 of 295 | BUSY_TMPFS |
-| XFS | 167 of 298 | 0 of 291 | BUSY_XFS |
-| Btrfs | 192 of 290 | 1 of 317 | BUSY_BTRFS |
+| ext4 | 56 of 267 | 0 of 265 | 0 of 275 |
+| tmpfs | 67 of 282 | 0 of 295 | 0 of 297 |
+| XFS | 167 of 298 | 0 of 291 | 53 of 283 |
+| Btrfs | 192 of 290 | 1 of 317 | 67 of 307 |
 
-**The refusal is not gone on a busy disk.** If a sender restarts while any file is read from its disk, its young files that have been written out still fail, as do empty ones (`restart_fails_written_file_on_busy_xfs`).
+**The refusal is not gone on a busy disk.** All 120 failures in the last column followed a stop or a kill, and none a pause or a cut. If a sender restarts while any file is read from its disk, its young files that have been written out still fail, as do empty ones (`restart_fails_written_file_on_busy_xfs`).
 Nothing tells those from `paused_sender_sends_older_bytes_on_xfs`. `final` and `crc32c` avoid it, and our own clients use the first.
 
 ## Wrong guesses
