@@ -55,6 +55,7 @@ Nothing tells those from `paused_sender_sends_older_bytes_on_xfs`. `final` and `
 - **That a disk with no cold files reads nothing.** A new XFS reads its tables at the first write to each of its parts, which failed `late_source_renamed_during_restart_fails_on_xfs`. XFS counts those reads, so they are now subtracted. In a probe the difference stood still through 1,500 new files and a cold `ls -R`, and moved for one cold `cat`.
   XFS counts a read at its start and the disk at its end, so one that is under way can hide one of a file. Two looks, 20 ms or more apart, must therefore agree. Btrfs has no such count.
 - **That a call's first second could excuse a mount too.** A call that names a sender known to be dead is admitted at once, and `reboot_unseen_behind_other_shares` cut the power just after. Thirty of its 60 coflows completed with zeros. A mount must now precede the call, unless the opening itself is from that second.
+- **That a late source which is not opened at once is absent.** One that was doubted is opened again, and may then wait for a `ready`. That call took it for absent, and answered 204 with no sum, in 2 runs of 14. Once found, a source now holds `ready` until it is bound or has failed.
 - **That one bit, "pages may be lost", would do.** It cannot say that a proof reaches back to the call, and so refuses all that the two new proofs resume.
 
 ## Second reads

@@ -99,8 +99,8 @@ fn still_unbound(unbound: Vec<HostId>, troubles: Vec<Trouble>) -> Refusal {
 pub async fn bind_late_sources(app: &App, id: CoflowId, caller: &Caller) -> Result<(), Refusal> {
     let mut stage = Logging::AwaitsKeepers;
     let steps = async {
-        // A sender that has restarted has nothing to look for until this ends.
-        log_sums(app, id, caller, &mut stage).await?;
+        // A sender that has restarted has nothing to look for until this ends. It awaits no sum, which may need the look.
+        log_sums(app, id, caller, 0, &mut stage).await?;
         stage = Logging::Reading;
         let coflow = tagflow_protocol::CoflowId(id.into_bytes());
         app.engine.look_for_sources(coflow).await?;
@@ -112,7 +112,7 @@ pub async fn bind_late_sources(app: &App, id: CoflowId, caller: &Caller) -> Resu
             }
         };
         tokio::select! {
-            logged = log_sums(app, id, caller, &mut stage) => logged,
+            logged = log_sums(app, id, caller, Nanos::MAX, &mut stage) => logged,
             stopped = looks => stopped,
         }
     };
@@ -124,19 +124,21 @@ pub async fn bind_late_sources(app: &App, id: CoflowId, caller: &Caller) -> Resu
     })
 }
 
-/// Waits until the keepers have the sums of the late sources that this host has found so far.
+/// Waits until the keepers have the sums of the late sources that this host has found so far, and `by` then.
 async fn log_sums(
     app: &App,
     id: CoflowId,
     caller: &Caller,
+    mut by: Nanos,
     stage: &mut Logging,
 ) -> Result<(), Refusal> {
-    let mut by = Nanos::MAX;
+    let began = clock::now();
     while let Response::Logging(reached) = app.call(id, caller, Call::LogSums(by)).await?
         && reached != Logging::Done
     {
         (*stage, by) = (reached, by.min(clock::now()));
-        sleep(Duration::from_nanos((clock::now() - by) / 8).max(Duration::from_micros(500))).await;
+        sleep(Duration::from_nanos((clock::now() - began) / 8).max(Duration::from_micros(500)))
+            .await;
     }
     Ok(())
 }

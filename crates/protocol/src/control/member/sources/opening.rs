@@ -230,7 +230,6 @@ impl Sources {
         let own = &mut *self.own;
         if let Some(source) = own.sources.get(&first) {
             own.checking.edit(|all| all.remove(&(source.before, first)));
-            own.unlogged.edit(|all| all.remove(&first));
         }
     }
 
