@@ -12,7 +12,7 @@ pub struct Args {
     seeds: u32,
     /// The first seed
     #[arg(long, value_name = "SEED", default_value_t = 0)]
-    from: u32,
+    from: u64,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -26,8 +26,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return explain(seed);
     }
     let threads = args.threads.or(thread::available_parallelism().ok());
-    let first = u64::from(args.from);
-    let seeds = first..first + u64::from(args.seeds);
+    let seeds = args.from..args.from.saturating_add(args.seeds.into());
     let tally = chaos::soak(seeds, threads.map_or(1, usize::from), |seed, violations| {
         println!("seed {seed}: {}", violations[0]);
     });

@@ -279,6 +279,7 @@ fn everything_ends(history: &History) -> Breaches {
             Event::Submitted { coflow } => _ = open.insert(*coflow, at),
             Event::Refused { coflow, .. }
             | Event::Verdict { coflow, .. }
+            | Event::Withheld { coflow }
             | Event::Leaving { coflow } => _ = open.remove(coflow),
             Event::Stuck { coflow, what } => {
                 breaches.push((at, format!("coflow {coflow} is stuck in {what}")))

@@ -125,6 +125,10 @@ pub enum Event {
         coflow: Coflow,
         host: Host,
     },
+    /// A host answered `conflict`, after a quorum of the coflow's keepers had lost their state. It is owed no verdict.
+    Withheld {
+        coflow: Coflow,
+    },
     /// A call got an answer that can never be right for it.
     Wrong {
         coflow: Coflow,
@@ -192,6 +196,10 @@ pub enum Event {
     },
     /// For a while no write to the host's disks ends.
     DiskHangs {
+        host: Host,
+    },
+    /// The host has started with nothing but a missing disk, and is silent until that answers.
+    AwaitsDisk {
         host: Host,
     },
     DiskAnswers {

@@ -56,7 +56,9 @@ impl Outages {
                 Fault::Reconnect => self.end(Part::Network, at),
                 _ => {}
             },
-            Event::DiskHangs { host } => self.begin(Part::Host(*host), at),
+            Event::DiskHangs { host } | Event::AwaitsDisk { host } => {
+                self.begin(Part::Host(*host), at)
+            }
             Event::DiskAnswers { host } => self.end(Part::Host(*host), at),
             Event::LinksCut { links, relays } => {
                 self.relays = *relays;

@@ -45,6 +45,17 @@ impl Chaos<'_> {
         }
     }
 
+    /// A host whose other disks are empty stays silent until a missing one is back, since that may have its votes.
+    pub(super) fn note_wait_for_disk(&mut self, world: &World, host: HostId) {
+        let node = world.node(host);
+        if node.disk.unmounted.is_some()
+            && node.running().is_some_and(|it| it.chain().epoch() == 0)
+            && self.awaiting_disks.insert(host)
+        {
+            self.recorder.record(world.now, Event::AwaitsDisk { host });
+        }
+    }
+
     pub(super) fn ail(&mut self, world: &mut World, host: HostId, ailment: Ailment) {
         self.trace(world, host, format_args!("its disk: {ailment:?}"));
         match ailment {
@@ -62,6 +73,9 @@ impl Chaos<'_> {
                 (self.recorder).record(world.now, Event::ReadsRecover { host });
                 world.change_disk(host, |disk| disk.unmounted = None);
                 world.input(host, Input::AllDisksRead);
+                if self.awaiting_disks.remove(&host) {
+                    self.recorder.record(world.now, Event::DiskAnswers { host });
+                }
             }
             Ailment::Hangs => {
                 self.recorder.record(world.now, Event::DiskHangs { host });

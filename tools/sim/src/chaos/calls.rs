@@ -311,6 +311,16 @@ impl Chaos<'_> {
             self.reply_to_hold(world, id, &response);
             return self.reply_to_stream(world, id, response);
         };
+        let job = &self.jobs[call.job];
+        let is_new = job.welcome && job.id == job.id.as_issued();
+        if self.is_withheld(
+            world,
+            (call.job as Coflow, job.id, job.ticket),
+            is_new,
+            &response,
+        ) {
+            return self.end_call(world, id, &call, true);
+        }
         if call.ask == Ask::Reroute
             && let Err(answer) = self.note_reroute(world.now, call.job, &response)
         {
@@ -360,9 +370,13 @@ impl Chaos<'_> {
             (Response::Error(error), _) => self.error(world.now, &call, error),
             (other, _) => self.wrong(world.now, &call, format!("{other:?}")),
         };
+        self.end_call(world, id, &call, answered);
+    }
+
+    fn end_call(&mut self, world: &mut World, id: RequestId, call: &Pending, answered: bool) {
         self.end_loan(world, call.host, id);
         if !answered {
-            self.retry(world, &call);
+            self.retry(world, call);
         } else if call.ask != Ask::Renew {
             self.jobs[call.job].unanswered -= 1;
             self.advance(world, call.job);

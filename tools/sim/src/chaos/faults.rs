@@ -34,23 +34,7 @@ impl Chaos<'_> {
         self.recorder.record(world.now, Event::Fault(fault.clone()));
         match fault {
             Fault::Crash(host) => world.crash(host),
-            Fault::Restart(host, disk) => {
-                self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
-                if disk != Disk::Intact {
-                    self.saved.lost_at.insert(host, world.now);
-                    self.operator.behind.insert(host);
-                }
-                world.node_mut(host).is_founder &= disk != Disk::Empty;
-                let is_copied = host > 0
-                    && self.operator.copies
-                    && self.rng.bool()
-                    && (disk != Disk::Intact || !self.operator.destroys)
-                    && self.operator.can_spare_state(world, host);
-                self.operator.behind.extend(is_copied.then_some(host));
-                let node = world.node_mut(host);
-                node.is_copy = (node.is_copy || is_copied) && disk != Disk::Empty;
-                world.boot(host);
-            }
+            Fault::Restart(host, disk) => self.boot_with(world, host, disk, false),
             Fault::Snapshot(host) => {
                 _ = self
                     .snapshots
@@ -82,6 +66,31 @@ impl Chaos<'_> {
             }
             Fault::ChangeSource(host) => self.change_source(world, host),
         }
+    }
+
+    /// Restarts a host whatever that costs its groups. `is_marked` is for `tagflow restore mark`.
+    pub(super) fn restart(&mut self, world: &mut World, host: HostId, disk: Disk, is_marked: bool) {
+        (self.recorder).record(world.now, Event::Fault(Fault::Restart(host, disk)));
+        self.boot_with(world, host, disk, is_marked);
+    }
+
+    fn boot_with(&mut self, world: &mut World, host: HostId, disk: Disk, is_marked: bool) {
+        self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
+        if disk != Disk::Intact {
+            self.saved.lost_at.insert(host, world.now);
+            self.operator.behind.insert(host);
+        }
+        world.node_mut(host).is_founder &= disk != Disk::Empty;
+        let is_copied = host > 0
+            && self.operator.copies
+            && self.rng.bool()
+            && (disk != Disk::Intact || !self.operator.destroys)
+            && self.operator.can_spare_state(world, host);
+        self.operator.behind.extend(is_copied.then_some(host));
+        let node = world.node_mut(host);
+        node.is_copy = (node.is_copy || is_copied || is_marked) && disk != Disk::Empty;
+        world.boot(host);
+        self.note_wait_for_disk(world, host);
     }
 
     /// Some runs also lose a few single links, often for longer than a host may be silent.

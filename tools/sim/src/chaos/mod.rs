@@ -14,6 +14,7 @@ mod holders;
 mod holds;
 mod job;
 mod leavers;
+mod lost_quorums;
 mod operator;
 mod recorder;
 mod reroutes;
@@ -50,6 +51,7 @@ pub use holders::FIRST_SEED_WITH_HOLDERS;
 use holders::Holders;
 use job::{Ask, Job, Phase};
 pub use leavers::FIRST_SEED_WITH_LEAVERS;
+pub use lost_quorums::SEEDS_WITH_LOST_QUORUMS;
 use operator::{Operator, Task};
 use recorder::Recorder;
 pub use soak::{Totals, small_case, soak};
@@ -97,6 +99,7 @@ enum Alarm {
     Hold(usize, holds::Task),
     Leaver(HostId),
     Binding(binding::Task),
+    Loss(lost_quorums::Task),
     Operator(Task),
     Stream(streams::Task),
     Audit,
@@ -112,6 +115,7 @@ struct Chaos<'a> {
     cut_links: Vec<Cut>,
     /// The hosts whose reads have failed, and until when.
     misreading: BTreeMap<HostId, Nanos>,
+    awaiting_disks: BTreeSet<HostId>,
     /// About as long as a stage takes, and when the last fault is mended.
     short: Nanos,
     healed: Nanos,
@@ -138,6 +142,7 @@ struct Chaos<'a> {
     has_leavers: bool,
     has_rewrites: bool,
     leavers: BTreeMap<HostId, leavers::Leaver>,
+    loss: Option<lost_quorums::Loss>,
     streams: Streams<'a>,
     ids: Ids,
     ended: bool,
@@ -154,8 +159,9 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     (setup.shards, setup.in_step, setup.bug) = (1, true, bug);
     setup.meets_at_start = workload.hosts <= MOST_HOSTS_THAT_MEET;
     let mut habits = Rng::with_seed(options.seed.rotate_left(16));
-    let aged = habits.u32(..3) == 0;
-    let moves = !aged && Rng::with_seed(options.seed.rotate_left(48)).u32(..12) == 0;
+    let loses = SEEDS_WITH_LOST_QUORUMS.contains(&options.seed);
+    let aged = habits.u32(..3) == 0 && !loses;
+    let moves = !aged && !loses && Rng::with_seed(options.seed.rotate_left(48)).u32(..12) == 0;
     let operator = Operator::new(&mut rng, &mut setup, workload.stages.len(), aged, moves);
     let (seed, limits) = (rng.u64(..), &setup.control);
     let budget = budget(&mut rng, workload, limits, &operator);
@@ -182,6 +188,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         standing_loss: options.loss,
         cut_links: Vec::new(),
         misreading: BTreeMap::new(),
+        awaiting_disks: BTreeSet::new(),
         short: nanos(10.0 + 2.0 * alone.sum::<f64>() / workload.stages.len().max(1) as f64),
         healed: settled.max(plan.healed_ms() * MILLISECOND),
         jobs: Vec::new(),
@@ -203,6 +210,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         has_leavers,
         has_rewrites: false,
         leavers: BTreeMap::new(),
+        loss: None,
         streams: Streams::default(),
         ids,
         ended: false,
@@ -221,6 +229,9 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let has_holders = options.seed >= FIRST_SEED_WITH_HOLDERS && workload.hosts > 1;
     if has_holders {
         chaos.plan_moves(&mut world);
+    }
+    if loses {
+        chaos.plan_loss(&mut world, nanos(workload.span_ms()));
     }
     chaos.hire(&mut world, workload, second_act);
     if has_holders {
@@ -356,10 +367,12 @@ impl<'a> Chaos<'a> {
             Alarm::Hold(job, task) => self.run_hold(world, job, task),
             Alarm::Leaver(host) => self.poll_leaver(world, host),
             Alarm::Binding(task) => self.run_binding(world, task),
+            Alarm::Loss(task) => self.run_loss(world, task),
             Alarm::Operator(task) => self.operate(world, task),
             Alarm::Stream(task) => self.run_stream(world, task),
             Alarm::Audit => self.audit(world),
             Alarm::Sweep => self.sweep(world),
+            Alarm::End if self.free_after_loss(world) => self.later(world, 0, Alarm::Audit),
             // A draft keeps its host from leaving.
             Alarm::End
                 if !self.has_freed_drafts
@@ -402,6 +415,7 @@ impl<'a> Chaos<'a> {
         let limits = &self.limits;
         if self.have_clients_gone()
             && !self.operator.is_busy()
+            && self.loss.as_ref().is_none_or(|it| it.is_over())
             && !(self.has_freed_drafts && self.has_leavers_running())
         {
             // A record whose ID is ahead of the clock is held for up to one retention time more.
@@ -694,6 +708,15 @@ mod tests {
     fn no_reader_gets_bytes_that_were_written_after_their_call() {
         let first = FIRST_SEED_WITH_REWRITES;
         let tally = soak(first..first + 40, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
+    }
+
+    #[test]
+    fn a_lost_quorum_breaks_no_promise() {
+        let first = SEEDS_WITH_LOST_QUORUMS.start;
+        let tally = soak(first..first + 45, 2, |seed, violations| {
             panic!("seed {seed}: {}", violations[0])
         });
         assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");

@@ -16,7 +16,7 @@ use tagflow_protocol::control::{self, Quota};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::job::spread;
-use super::{Alarm, Chaos, FIRST_SEED_WITH_LEAVERS};
+use super::{Alarm, Chaos, FIRST_SEED_WITH_LEAVERS, SEEDS_WITH_LOST_QUORUMS};
 use crate::world::{Input, Setup, World};
 
 const REPEAT: Nanos = 500 * MILLISECOND;
@@ -53,6 +53,8 @@ pub struct Operator {
     pub rationed: bool,
     /// Hosts often restart on copies of their directories.
     pub copies: bool,
+    /// A quorum is to lose its state, and no host besides.
+    loses: bool,
     /// Of four spares that join, so many are transient.
     transient_quarters: u32,
     /// Spares join and leave many at a time.
@@ -66,7 +68,7 @@ pub struct Operator {
     pub leavers: usize,
     removed: BTreeSet<HostId>,
     /// The latest chain that any host has had, and the hosts that have lost state and not caught up.
-    chain: Arc<Chain>,
+    pub chain: Arc<Chain>,
     pub behind: BTreeSet<HostId>,
 }
 
@@ -108,8 +110,15 @@ impl Operator {
         };
         let leaps = moves || (aged && habits.u32(..3) == 0);
         let spares = if leaps { habits.host(2..=16) } else { spares };
+        // A run that loses a quorum has no other change, and its spares are there to be destroyed.
+        let loses = SEEDS_WITH_LOST_QUORUMS.contains(&setup.seed);
+        let spares = if loses && habits.bool() {
+            habits.host(1..=6)
+        } else {
+            spares
+        };
         setup.hosts = (0..first_spare.saturating_add(spares)).collect();
-        let founders = match rng.bool() && !leaps {
+        let founders = match (rng.bool() && !leaps) || loses {
             true => setup.hosts.len() as HostId,
             false => first_spare,
         };
@@ -128,7 +137,7 @@ impl Operator {
             draw => Groups::few(2 << (draw % 4)),
         };
         setup.first = Arc::new(Chain::found_with(groups, (0..founders).map(machine)));
-        let changes = match spares > 0 || (aged && habits.bool()) {
+        let changes = match (spares > 0 && !loses) || (aged && habits.bool()) {
             true => habits.u32(1..=6),
             false => 0,
         };
@@ -146,17 +155,18 @@ impl Operator {
             changes_left: changes,
             leaps,
             shrinks: changes > 0 && !moves && habits.u32(..4) == 0,
-            destroys: spares > 0 && first_spare > 1 && habits.u32(..3) == 0,
+            destroys: spares > 0 && !loses && first_spare > 1 && habits.u32(..3) == 0,
             has_destroyed: false,
-            replacements_left: if changes == 0 && first_spare > 1 && rng.u32(..6) == 0 {
+            replacements_left: if changes == 0 && !loses && first_spare > 1 && rng.u32(..6) == 0 {
                 rng.u32(2..=8)
             } else {
                 0
             },
             rationed,
-            copies: habits.u32(..4) == 0,
+            copies: habits.u32(..4) == 0 && !loses,
+            loses,
             transient_quarters: [1, 1, 3][habits.usize(..3)],
-            leavers: match has_leavers {
+            leavers: match has_leavers && !loses {
                 true => habits
                     .usize(..=2)
                     .min(first_spare.saturating_sub(3) as usize),
@@ -171,7 +181,7 @@ impl Operator {
     /// How many hosts may lose their synced state: all but one of a quorum, in the smallest generation.
     /// A host that is destroyed counts as one.
     pub fn may_forget(&self) -> usize {
-        let most = match self.replacements_left > 0 || self.shrinks {
+        let most = match self.replacements_left > 0 || self.shrinks || self.loses {
             true => 0,
             false => spare_voters(self.first_spare as usize - self.leavers),
         };
@@ -337,6 +347,9 @@ impl Chaos<'_> {
 
     /// Few hosts are copies, so they need an operator only if sound ones are not confirmed, as in a new cluster.
     pub(super) fn accept_copies(&mut self, world: &mut World) {
+        if self.operator.loses {
+            return;
+        }
         let founders = self
             .operator
             .list
@@ -421,9 +434,14 @@ impl Chaos<'_> {
             let pause = spread(&mut self.rng, 5 * SECOND);
             self.later(world, pause, Alarm::Operator(Task::Start(host)));
         } else if let Change::Destroyed(_) = change {
-            self.operator.list.retain(|&other| other != host);
-            self.stop_spare(world, host);
+            self.destroy_spare(world, host);
         }
+    }
+
+    pub(super) fn destroy_spare(&mut self, world: &mut World, host: HostId) {
+        self.operator.joined.retain(|&other| other != host);
+        self.operator.list.retain(|&other| other != host);
+        self.stop_spare(world, host);
     }
 
     fn stop_spare(&mut self, world: &mut World, host: HostId) {

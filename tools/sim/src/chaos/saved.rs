@@ -27,6 +27,8 @@ struct Saved {
     owner: Option<usize>,
     /// The hosts that have ever had it synced, and when they last got it.
     holders: BTreeMap<HostId, Nanos>,
+    /// Those that have deleted it since.
+    deleters: BTreeSet<HostId>,
     first_synced_at: Option<Nanos>,
     /// The versions that have been synced, or the one that a reader has had.
     versions: BTreeSet<u32>,
@@ -39,6 +41,7 @@ impl SavedFlows {
         if written.whole {
             let saved = (self.all.entry((key.ticket.host, key.ticket.salt, key.flow))).or_default();
             saved.holders.insert(host, now);
+            saved.deleters.remove(&host);
             saved.first_synced_at.get_or_insert(now);
             saved.owner = origin.map(|it| it.coflow as usize);
             if !saved.is_read {
@@ -51,6 +54,12 @@ impl SavedFlows {
         if let Some(saved) = self.all.get_mut(&(coflow.host, coflow.salt, flow)) {
             (saved.versions, saved.is_read) = ([version].into(), true);
         }
+    }
+
+    /// Returns whether the host has deleted it before, and has not got it since.
+    fn note_deletion(&mut self, host: HostId, stored: Ticket, flow: FlowId) -> bool {
+        let saved = self.all.get_mut(&(stored.host, stored.salt, flow));
+        saved.is_some_and(|it| !it.deleters.insert(host))
     }
 
     fn get(&self, coflow: Ticket, flow: FlowId) -> Option<&Saved> {
@@ -129,6 +138,12 @@ impl Chaos<'_> {
             return;
         }
         for (flow, version) in copies {
+            // A backup has brought back a copy whose deletion was judged already.
+            if self.saved.note_deletion(host, stored, flow)
+                && self.loss.as_ref().is_some_and(|it| it.has_restored(host))
+            {
+                continue;
+            }
             let Some((owner, coflow)) = self.owed_by(stored, flow) else {
                 continue;
             };

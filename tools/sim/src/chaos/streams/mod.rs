@@ -143,6 +143,10 @@ impl Streams<'_> {
         self.all.iter().all(|it| it.phase == Phase::Gone)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = CoflowId> {
+        self.all.iter().map(|it| it.id)
+    }
+
     pub fn stuck(&self) -> impl Iterator<Item = Event> {
         let stuck = self
             .all
@@ -374,12 +378,19 @@ impl<'a> Chaos<'a> {
             Some(Some(Verdict::Complete)) => stream.wanted_until = NEVER,
             _ => {}
         }
+        let named = (coflow(call.stream), stream.id, stream.ticket);
+        let is_withheld = self.is_withheld(world, named, false, &response);
+        if is_withheld && self.streams.all[call.stream].phase < Phase::Releasing {
+            self.streams.all[call.stream].phase = Phase::Releasing;
+            self.ask_for_stream(world, call.stream, Ask::Release);
+        }
         let stream = &self.streams.all[call.stream];
         let failure = match &stream.verdict {
             Some(Verdict::Failed(error)) => Some(&**error),
             _ => None,
         };
         let is_final = match response {
+            _ if is_withheld => Ok(true),
             Response::Error(Error {
                 code: Code::Unavailable,
                 ..
