@@ -61,6 +61,7 @@ impl Steward {
         match crew.review_holdings(cx, &self.term.log, record) {
             Ok(Some(holdings)) => self.write_holdings(holdings),
             Ok(None) => {}
+            Err(_) if record.has_gone_back() => {}
             Err(error) => self.fail(cx, error),
         }
     }

@@ -151,16 +151,16 @@ impl Member {
         };
         let (is_named, is_due) = (named.contains(&flow), self.incoming.contains_key(&flow));
         let is_saved = self.copy_of(flow).is_some();
+        let is_reading = (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty());
+        let may_be_proved = is_reading || self.review_deadline().is_some();
+        let is_hopeless = !is_saved || (self.content.is_unproven(flow) && !may_be_proved);
         if self.is_complete() {
-            let is_reading =
-                (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty());
-            let may_be_proved = is_reading || self.review_deadline().is_some();
-            (is_named || is_due)
-                && (!is_saved || (self.content.is_unproven(flow) && !may_be_proved))
+            (is_named || is_due) && is_hopeless
+        } else if is_named {
+            // No verdict would end the wait for a sender that cannot send it.
+            is_hopeless || self.awaits_stand_in(flow)
         } else {
-            !is_named
-                && (is_due || unnamed.contains(&flow))
-                && !(is_saved && self.may_be_read(flow))
+            (is_due || unnamed.contains(&flow)) && !(is_saved && self.may_be_read(flow))
         }
     }
 
