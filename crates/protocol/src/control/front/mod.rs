@@ -71,6 +71,8 @@ struct Pending {
     via: Option<Ballot>,
     avoid: Option<Ballot>,
     hops: u32,
+    /// It submits an issued ID, and has yet to be repeated for that.
+    may_outrun_issue: bool,
     /// Unless this host has since given up its permits.
     began: Option<Nanos>,
     deadline: Nanos,

@@ -6,6 +6,7 @@ use super::{Origin, Pending};
 use crate::control::Control;
 use crate::control::context::{Clients, Timer};
 use crate::control::message::{Answer, Ask, Binding, Message, Op, Route};
+use crate::control::record;
 use crate::control::register::Ballot;
 use crate::control::shares::packed_call::Cut;
 use crate::control::steward::NO_CALL;
@@ -34,6 +35,7 @@ impl Control {
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
         let mut pending = Pending {
+            may_outrun_issue: matches!(op, Op::Submit { .. }) && id == id.as_issued(),
             id,
             caller,
             op,
@@ -264,6 +266,14 @@ impl Control {
                 if let Some(Origin::Loan(loan)) = self.take_call(number).map(|call| call.origin) {
                     self.on_lent(net, loan, share, silent);
                 }
+            }
+            // After a lost quorum the keepers admit only what its issuer has told them of, and this call may have overtaken that.
+            Answer::Error(error) if current && call.may_outrun_issue && error == record::lost() => {
+                call.may_outrun_issue = false;
+                self.cx.rewatch(call.target.take(), None, call.closeness());
+                let at = self.cx.now() + self.cx.link().patience() / 4;
+                self.cx
+                    .set_timer(Timer::Call(number), at.min(call.deadline));
             }
             Answer::Error(error) if current => self.end_call(net, number, Response::Error(error)),
             Answer::Waiting if current => {
