@@ -104,6 +104,7 @@ impl Control {
         {
             let standing = match call.op {
                 Op::Renew => standing,
+                _ if standing == Standing::Lacks => standing,
                 // The steward's word did not reach the member, which follows another term.
                 _ => Standing::Outside,
             };

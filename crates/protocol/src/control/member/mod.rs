@@ -302,10 +302,11 @@ impl Members {
     ) -> Option<Standing> {
         let receives = |it: &&Member| it.incoming.contains_key(&flow) && it.is_seen_by(caller);
         let must_borrow = |it: &Member| may_borrow && it.sends_on(cx, flow);
+        let turns_away = |it: &Member| it.turns_away(flow) || self.strands_reader(it, flow);
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.needs_permit(cx.now(), caller))
-            .filter(|member| !member.turns_away(flow))
+            .filter(|member| !turns_away(member))
             .filter(|member| !must_borrow(member) && member.admission.key().is_some())
             // It may hold the flow's lot and a retired copy, or have borrowed the flow.
             .min_by_key(|member| (member.incoming.get(&flow) == Some(&None), !member.is_loan()))
@@ -313,7 +314,7 @@ impl Members {
         let Some((ticket, owner_key)) = ready else {
             let standing = |member: &Member| match member.tie {
                 Tie::Unbriefed { .. } => Standing::Outside,
-                _ if member.turns_away(flow) => Standing::Lacks,
+                _ if turns_away(member) => Standing::Lacks,
                 _ if receives(&member) && must_borrow(member) => Standing::Lacks,
                 _ if receives(&member) => Standing::Receives,
                 _ => Standing::Joined,

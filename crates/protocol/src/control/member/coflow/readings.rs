@@ -79,7 +79,7 @@ impl Member {
         (self.reading(flow)).is_none_or(|(read, _)| term(flow, copy) == Some(read))
     }
 
-    pub(super) fn may_be_read(&self, flow: FlowId) -> bool {
+    pub fn may_be_read(&self, flow: FlowId) -> bool {
         match &self.batches {
             Some(batches) => self.is_complete() || batches.is_saved(flow.batch),
             None => self.is_decided() || self.reading(flow).is_some_and(|(_, recorded)| recorded),
