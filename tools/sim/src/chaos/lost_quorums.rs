@@ -271,6 +271,16 @@ impl Chaos<'_> {
     /// New coflows must work.
     fn hire_after_loss(&mut self, world: &mut World, loss: &mut Loss) -> Option<(Nanos, Task)> {
         loss.is_over = true;
+        // A backup can bring back a drain that has been cancelled since.
+        for host in self.operator.list.clone() {
+            if world
+                .node(host)
+                .running()
+                .is_some_and(|it| it.stats().draining)
+            {
+                self.set_moving(world, host, false);
+            }
+        }
         for number in 0..4 {
             let job = Job::new(self.jobs[number % 2].stage, number < 2, &mut self.rng);
             self.jobs.push(job);
