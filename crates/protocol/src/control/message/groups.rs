@@ -112,7 +112,7 @@ pub struct GroupAnswer {
     /// Its slot of `next`, if it is sealed.
     #[n(2)]
     pub seal: Option<Slot<Successor>>,
-    /// As of when it began to send them. 0.5.0 neither says nor heeds it.
+    /// As of when it began to send them.
     #[n(3)]
     pub gap: Option<Gap>,
     /// When the group last lost a quorum.

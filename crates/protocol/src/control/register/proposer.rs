@@ -105,7 +105,7 @@ impl<V> Proposer<V> {
         }
     }
 
-    /// Call it before each vote is counted. Voters of 0.5.0, and of groups of other sizes, name none.
+    /// Call it before each vote is counted. Voters of groups of other sizes name none.
     pub fn note_bonds(&mut self, from: HostId, bonds: Option<Bonds>) {
         if let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == from) {
             vote.bonds = bonds;
