@@ -36,6 +36,21 @@ While the log has no sum of a source, nobody has had a success, so the file is s
 For that last, the plan was that a new steward excuses nothing. But a sender that is killed is often the steward as well, and a group's move ends a term with no fault at all. So a later steward goes by the date in the entry.
 We also thought of carrying the call's age in the front's repeat, on steady clocks alone. That fails just when the front is the host that died.
 
+## What the tests found
+
+The soak rewrites most sources as soon as their calls succeed, wipes senders in that moment, and has files lose pages while a call waits. It caught each of three mutations, in so many of 100 seeds:
+
+| Mutation | Seeds in which a reader got later bytes |
+|---|---|
+| The last sum wins | 53 |
+| An answer before the write is chosen | 1 |
+| A late opening is excused | 5 |
+
+With none, no reader did in 1,000 seeds. A tester with real daemons still found two ways, both about which sources a success speaks for:
+
+- `ready` was answered by a sender that had yet to hear of the batch. It now first has a steward's answer, which follows that steward's shares in one stream.
+- A reroute that was repeated under another number moved nothing, and so waited for nothing. It now waits for what the first one does.
+
 ## What it costs
 
 A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host.

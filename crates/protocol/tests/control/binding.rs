@@ -7,7 +7,7 @@ use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 use crate::cluster::*;
 use crate::content::{outcome, rewrite};
 use crate::moves::isolate;
-use crate::reroutes::rerun;
+use crate::reroutes::{reroute, rerun};
 
 /// The kinds of call that can give host 1 the file `data-1` to send to host 2.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -482,6 +482,43 @@ fn ready_binds_a_late_source() {
             seal(&mut cluster, id),
             [Ok(()), Err(Code::SourceChanged)][version as usize]
         );
+    }
+}
+
+#[test]
+fn ready_waits_for_a_share_that_its_sender_has_yet_to_hear_of() {
+    let (mut cluster, id) = prepare(Kind::Add);
+    cluster.ok(0, id, call(Kind::Add));
+    cluster.sum_time = 3 * SECOND;
+    hold_flows(&mut cluster);
+    cluster.network.deaf_to_control.insert(1);
+    let mut batch = shuffle(&[4], &[2]);
+    let sender = &mut batch.groups[0].senders[0];
+    (sender.host, sender.late) = (1, true);
+    cluster.ok(0, id, Call::Add { number: 1, batch });
+    let permit = cluster.start(1, id, Call::Permit);
+    cluster.network.deaf_to_control.clear();
+    assert!(!matches!(cluster.finish(permit), Response::Error(_)));
+    assert!(!is_logged(&mut cluster, id));
+}
+
+#[test]
+fn a_move_that_is_repeated_under_another_number_still_waits_for_its_sum() {
+    let moves: [fn(u32) -> Call; 2] = [|it| rerun(it, 0, 3, 1), |it| reroute(it, &[(3, 1)], &[])];
+    for (first, second) in moves
+        .into_iter()
+        .flat_map(|it| moves.map(|other| (it, other)))
+    {
+        let (mut cluster, id) = prepare(Kind::Reroute);
+        cluster.kill(1);
+        cluster.ok_unbound(0, id, first(0));
+        match cluster.call(0, id, second(1)) {
+            // It gives the entry other files.
+            Response::Error(error) if error.code == Code::Conflict => continue,
+            answer => assert_eq!(awaited(answer), [1]),
+        }
+        cluster.boot(1);
+        assert_succeeds(cluster.call(0, id, second(1)));
     }
 }
 

@@ -10,7 +10,7 @@ use crate::control::shares::packed_call::{Cut, PackedCall, Purpose};
 use crate::control::shares::{self, routes};
 use crate::request::{Call, Caller, Code, Error, Estimate, Request, RequestId, Response};
 use crate::transport::Port;
-use crate::{CoflowId, FlowId, MILLISECOND};
+use crate::{CoflowId, MILLISECOND};
 
 const MIN_LEASE_MS: u64 = 100;
 
@@ -119,14 +119,12 @@ impl Control {
         }
     }
 
-    /// A sender may not know the owner's key. It then asks as a receiver does, and is told.
+    /// Before the verdict this host may lack a share that a client has been told of. A steward's answer follows its
+    /// shares in one stream, and a renewal's write shows that no other has taken a batch since.
     fn permit(&mut self, request: RequestId, id: CoflowId, caller: Caller) {
         match self.members.permit(&caller, id) {
             Some(response) => self.cx.reply(request, response),
-            None => {
-                let op = Op::Locate(FlowId { batch: 0, index: 0 }, Standing::Receives, None);
-                self.start_call(id, caller, op, Origin::Client(request))
-            }
+            None => self.start_call(id, caller, Op::Renew, Origin::Client(request)),
         }
     }
 

@@ -45,14 +45,21 @@ impl Steward {
     ) -> Vec<HostId> {
         let (log, unbound) = (&self.term.log, self.unbound.get_or_insert_default());
         unbound.read_up_to(log, record.tip.len);
-        let senders = Vec::from_iter(unbound.senders(awaited.call));
-        // A stand-in logs its sums unasked.
-        if let (Some(crew), Some(batch)) = (&mut self.crew, log.get(awaited.call).batch_number())
-            && awaited.until.is_some()
-        {
-            (senders.iter()).for_each(|&sender| crew.ask_for_sums(cx, sender, batch));
-            crew.sum_for_finished(cx, &senders, |sender| unbound.sources(batch, sender));
+        let calls = Vec::from_iter(unbound.awaited(awaited.call));
+        if let Some(crew) = self.crew.as_mut().filter(|_| awaited.until.is_some()) {
+            for calls in calls.chunk_by(|a, b| a.0 == b.0) {
+                // A stand-in logs its sums unasked.
+                let Some(batch) = log.get(calls[0].0).batch_number() else {
+                    continue;
+                };
+                let senders = Vec::from_iter(calls.iter().map(|it| it.1));
+                (senders.iter()).for_each(|&sender| crew.ask_for_sums(cx, sender, batch));
+                crew.sum_for_finished(cx, &senders, |sender| unbound.sources(batch, sender));
+            }
         }
+        let mut senders = Vec::from_iter(calls.iter().map(|it| it.1));
+        senders.sort_unstable();
+        senders.dedup();
         senders
     }
 

@@ -1,11 +1,12 @@
 //! Which sources are not bound, by the log alone. So every term finds the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::control::record::receipt::Receipt;
 use crate::control::record::{Entry, Log};
 use crate::control::shares::routes::{Plans, Routed};
 use crate::control::shares::sizes;
+use crate::reroute::Move;
 use crate::{FlowId, HostId};
 
 /// The sources that [hold their calls](crate::manifest::Source::holds_call), whose present senders have no sum of them
@@ -18,6 +19,8 @@ pub struct Unbound {
     sources: BTreeMap<FlowId, Named>,
     /// How many of them there are, by call and sender.
     counts: BTreeMap<(u32, HostId), u32>,
+    /// A reroute may repeat a move under another number. It then stands for the earlier call, and so for its sender.
+    repeats: BTreeSet<(u32, (u32, HostId))>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,15 +45,21 @@ impl Unbound {
                 Some(number) if log.settled_at(number).is_some_and(|at| at < len) => {}
                 Some(number) => self.take_batch(log, &plans, number),
                 None if self.sources.is_empty() => {}
+                None if entry.is_reroute() => self.take_repeats(log),
                 None => self.take_note(entry),
             }
             self.read += 1;
         }
     }
 
-    /// Of the sources that the call at this position names, in order.
-    pub fn senders(&self, call: u32) -> impl Iterator<Item = HostId> {
-        (self.counts.range((call, 0)..=(call, HostId::MAX))).map(|it| it.0.1)
+    /// The senders that the call at this position waits for, each after the call that gave it its sources.
+    pub fn awaited(&self, call: u32) -> impl Iterator<Item = (u32, HostId)> {
+        let own = self.counts.range((call, 0)..=(call, HostId::MAX));
+        let repeated = self.repeats.range((call, (0, 0))..(call + 1, (0, 0)));
+        let repeated = repeated
+            .map(|it| it.1)
+            .filter(|it| self.counts.contains_key(it));
+        own.map(|it| *it.0).chain(repeated)
     }
 
     /// This sender's in one batch, that no reroute has moved.
@@ -92,6 +101,29 @@ impl Unbound {
                     self.set(flow(it.first), named.filter(|_| holds_call));
                 }
             }
+        }
+    }
+
+    fn take_repeats(&mut self, log: &Log) {
+        let reroute = log.get(self.read).unpack_reroute().unwrap_or_default();
+        for Move { to, flow, .. } in reroute.senders.iter().map(|it| it.hosts) {
+            let earlier = match flow {
+                Some(flow) => {
+                    let entry = self.sources.range(..=flow).next_back();
+                    Vec::from_iter(
+                        entry
+                            .filter(|it| it.0.batch == flow.batch)
+                            .map(|it| it.1.call),
+                    )
+                }
+                None => log.reroutes(),
+            };
+            let calls = earlier
+                .into_iter()
+                .filter(|&it| it < self.read)
+                .map(|it| (it, to));
+            let calls = calls.filter(|it| self.counts.contains_key(it));
+            self.repeats.extend(calls.map(|it| (self.read, it)));
         }
     }
 
