@@ -72,6 +72,15 @@ The sketch failed seeds 1261 and 1310 of 2,000, where 0.6.0 failed none. With ev
 | 1261, a false `host_lost` | Five founders were restored or had been down since the first epoch, and the sixth was down. They knew none of the newcomers, so a newcomer's steward found one silent. That is the known issue of a host that has missed the growth |
 | 1310, a wait without end | A former receiver's disk was in doubt when a source went missing. The search counted on that disk for a host timeout, and nothing searched again. That was a bug of 0.6.0, now fixed |
 
+## Clocks and the mark
+
+A keeper used to trust its mark only for IDs that its clock found old, or that most of its tombstones came after. So clocks that went back could admit an ID again. It now always trusts its own mark and its mates', and that inference is gone.
+
+The keepers have the same disks and clocks whether the clocks have gone back, or were fast for 200,000 releases and are now right. So in the second case a client's own ID is refused too, with `conflict` and not `expired`.
+Remembering the gaps between dropped dates would admit some such IDs, but none once the clocks have been fast for longer than their lead.
+
+The release of an unused ID from over a day ahead promised a tombstone that keepers dropped when they had too many. It is now refused, as its submission is, and every other such tombstone is kept.
+
 ## A dispute that stays
 
 A live coflow is disputed if a keeper that has dropped later tombstones lacks it, and the others have restarted. If it was released, missed by one and forgotten unnoticed by two, the disks are the same. So a fix needs a new fact, and we found none that is both safe and whole:
@@ -111,4 +120,4 @@ If only the disks go back, the `witness` file is such state. It now changes only
 
 ## Lines
 
-The two rules and the gauge add 370 lines to the protocol, and delete 68.
+The two rules and the gauge add 370 lines to the protocol, and delete 68. The trusted mark adds 66, and deletes 59.

@@ -3,7 +3,7 @@
 use tagflow_protocol::SECOND;
 use tagflow_protocol::control::membership::{Change, Groups};
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::request::{Call, Verdict};
 
 use crate::cluster::*;
 use crate::membership::change_list;
@@ -25,38 +25,6 @@ fn a_live_coflow_that_is_older_than_all_tombstones_is_not_disputed() {
         ask(&mut cluster, 0, &[id], Call::Status)[0].is_ok(),
         "a known issue"
     );
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_released_id_from_days_ahead_is_not_admitted_however_many_there_are() {
-    use crate::overload::{HOUR_MS, dated};
-    use crate::proof::{TOMBSTONES, bury};
-    let mut cluster = forgetful(3);
-    bury(&mut cluster, TOMBSTONES, 9_000 * HOUR_MS);
-    let (id, made) = (dated(&mut cluster, 48 * HOUR_MS), cluster.now);
-    cluster.call(0, id, Call::Release);
-    bury(&mut cluster, 9, 0);
-    let lead = 48 * 3_600 * SECOND + made - cluster.now;
-    cluster.clock_jumps = (0..3).map(|host| (host, lead as i64)).collect();
-    assert!(
-        ask(&mut cluster, 0, &[id], open())[0].is_err(),
-        "a known issue"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_clients_own_id_is_admitted_after_many_releases_under_fast_clocks() {
-    use crate::overload::HOUR_MS;
-    use crate::proof::{TOMBSTONES, bury};
-    let mut cluster = forgetful(3);
-    cluster.clock_jumps = (0..3).map(|host| (host, 8 * HOUR_MS * 1_000_000)).collect();
-    bury(&mut cluster, 2 * TOMBSTONES, 8 * HOUR_MS);
-    cluster.clock_jumps.clear();
-    let id = cluster.id();
-    let answer = ask(&mut cluster, 0, &[id], open()).remove(0);
-    assert_ne!(answer, Err(Code::Expired), "a known issue");
 }
 
 #[test]
@@ -184,4 +152,11 @@ fn a_cold_start_costs_the_seeds_bytes_in_proportion_to_the_hosts() {
         sent(&cluster) - before
     });
     assert!(many < 6 * few, "a known issue: {few} and {many} bytes");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn the_first_id_that_a_host_issues_after_its_keepers_restart_is_admitted() {
+    let [first, _] = crate::lost_records::answers_to_ids_issued_after_unseen_restarts();
+    assert_eq!(first, Ok(None), "a known issue");
 }

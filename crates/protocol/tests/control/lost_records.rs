@@ -139,18 +139,22 @@ fn issued_ids_go_on_though_any_one_keeper_restarts_before_the_submission() {
 }
 
 /// The keepers restart before the worker's links to them have lapsed, so nothing tells it of their new boots.
-#[test]
-fn a_host_whose_issued_id_was_refused_issues_a_good_one_next() {
+pub fn answers_to_ids_issued_after_unseen_restarts() -> [Result<Option<Verdict>, Code>; 2] {
     let mut cluster = with_worker();
     wipe_quorum(&mut cluster);
     issue(&mut cluster, 3);
     cluster.sleep(SECOND);
     (0..3).for_each(|host| cluster.boot(host));
     cluster.sleep(SECOND);
-    for expected in [CONFLICT, Ok(None)] {
+    [(); 2].map(|()| {
         let id = issue(&mut cluster, 3);
-        assert_eq!(ask(&mut cluster, 3, &[id], open()), [expected]);
-    }
+        ask(&mut cluster, 3, &[id], open()).remove(0)
+    })
+}
+
+#[test]
+fn a_host_whose_issued_id_was_refused_issues_a_good_one_next() {
+    assert_eq!(answers_to_ids_issued_after_unseen_restarts()[1], Ok(None));
 }
 
 #[test]

@@ -210,7 +210,13 @@ fn an_expired_id_is_not_admitted_again_whatever_its_date_or_the_clocks() {
             cluster.replace(host);
             cluster.sleep(SECOND);
         }
-        assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+        // Only the tombstone of an ID from the future is left.
+        let code = if ahead_ms > 0 {
+            Code::Expired
+        } else {
+            Code::Conflict
+        };
+        assert_eq!(cluster.refusal(0, id, open()).code, code);
 
         // An issued ID is new, whatever its date.
         let new = dated(&mut cluster, back / MILLISECOND as i64).as_issued();
@@ -267,7 +273,12 @@ fn a_longer_retention_revives_no_id_on_added_hosts() {
         cluster.limits.retention *= 1_000;
         (0..18).for_each(|host| cluster.boot(host));
         for id in ids {
-            assert_eq!(cluster.refusal(17, id, open()).code, Code::Expired);
+            let code = if tombstones_are_gone {
+                Code::Conflict
+            } else {
+                Code::Expired
+            };
+            assert_eq!(cluster.refusal(17, id, open()).code, code);
         }
     }
 }
@@ -340,4 +351,75 @@ fn a_move_beside_a_slow_voter_leaves_no_keeper_blank() {
     (0..5).for_each(|host| cluster.boot(host));
     cluster.sleep(10 * SECOND);
     crate::proof::assert_readable(&mut cluster, &ids);
+}
+
+#[test]
+fn the_release_of_an_unused_id_from_days_ahead_promises_nothing() {
+    let mut cluster = forgetful(3);
+    let id = dated(&mut cluster, 48 * HOUR_MS);
+    for call in [Call::Release, open()] {
+        assert_eq!(cluster.refusal(0, id, call).code, Code::BadManifest);
+    }
+    cluster.sleep(SECOND);
+    assert_eq!(cluster.total(|stats| stats.coflows_kept), 0);
+}
+
+/// Only a wrong clock lets such a release through.
+#[test]
+fn a_released_id_from_days_ahead_is_not_admitted_however_many_there_are() {
+    let mut cluster = forgetful(3);
+    let fast = || (0..3).map(|host| (host, 48 * HOUR_MS * MILLISECOND as i64));
+    cluster.clock_jumps = fast().collect();
+    bury(&mut cluster, TOMBSTONES / 2, 70 * HOUR_MS);
+    let id = dated(&mut cluster, 49 * HOUR_MS);
+    assert_eq!(cluster.refusal(0, id, Call::Release).code, Code::NotFound);
+    cluster.clock_jumps.clear();
+    (0..3).for_each(|host| cluster.boot(host));
+    bury(&mut cluster, 9, 0);
+    cluster.sleep(2 * RETENTION);
+    cluster.clock_jumps = fast().collect();
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+}
+
+/// The keepers have just what they would if the ID had been used, and their clocks had then gone back.
+#[test]
+fn a_new_id_is_not_called_expired_after_many_releases_under_fast_clocks() {
+    let mut cluster = forgetful(3);
+    cluster.clock_jumps = (0..3).map(|host| (host, 8 * HOUR_MS * 1_000_000)).collect();
+    bury(&mut cluster, 2 * TOMBSTONES, 8 * HOUR_MS);
+    cluster.clock_jumps.clear();
+    let own = cluster.id();
+    let error = cluster.refusal(0, own, open());
+    assert_eq!(error.code, Code::Conflict);
+    assert!(error.message.contains("issue a new ID"), "{error}");
+    let issued = crate::restored::issue(&mut cluster, 0);
+    cluster.ok(0, issued, open());
+}
+
+#[test]
+fn clocks_that_go_back_revive_no_id_whose_only_trace_is_a_mark() {
+    let mut cluster = forgetful(3);
+    cluster.limits.max_tombstones = 1;
+    (0..3).for_each(|host| cluster.boot(host));
+    let id = complete(&mut cluster, 1)[0];
+    cluster.ok(0, id, Call::Release);
+    (0..3).for_each(|_| bury(&mut cluster, 1, 0));
+    cluster.clock_jumps = (0..3).map(|host| (host, -(cluster.now as i64))).collect();
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Conflict);
+}
+
+#[test]
+fn clocks_that_go_back_revive_no_id_whose_only_trace_is_a_mates_mark() {
+    let mut cluster = forgetful(3);
+    let backup = cluster.disks[&0].clone();
+    cluster.kill(2);
+    let id = complete(&mut cluster, 1)[0];
+    cluster.ok(0, id, Call::Release);
+    drop_tombstones(&mut cluster);
+    cluster.clock_jumps = (0..3).map(|host| (host, -(cluster.now as i64))).collect();
+    cluster.disks.insert(0, backup);
+    [0, 2].into_iter().for_each(|host| cluster.boot(host));
+    cluster.sleep(SECOND);
+    cluster.kill(1);
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
 }

@@ -427,6 +427,8 @@ impl Chaos<'_> {
                 true
             }
             Response::Error(error) if matches!(error.code, Code::NotFound | Code::Expired) => true,
+            // Its ID is unused, and over a day ahead of the keepers' clocks.
+            Response::Error(error) if error.code == Code::BadManifest && self.wild_clocks => true,
             Response::Error(error)
                 if matches!(error.code, Code::Unavailable | Code::Overloaded) =>
             {

@@ -215,7 +215,10 @@ impl Control {
         };
         if let (Op::Release, Response::Error(error)) = (&call.op, &response)
             && call.caller.operator
-            && matches!(error.code, Code::NotFound | Code::Expired | Code::Conflict)
+            && matches!(
+                error.code,
+                Code::NotFound | Code::Expired | Code::Conflict | Code::BadManifest
+            )
         {
             self.members.release_unknown(&mut self.cx, net, call.id);
         }

@@ -125,7 +125,7 @@ impl Keeper {
             boot: self.boot.name,
             registers,
             has_recalled: self.tenures[&group].recall.is_whole(),
-            blank_before: before(self.archive.blank_before_ms(cx)),
+            blank_before: before(self.archive.mark().blank_before_ms()),
             unsure_before: before(self.boot.unsure_before_ms(cx)),
         }
     }
@@ -192,7 +192,7 @@ impl Keeper {
     ) {
         if self.tenures[&group].generation() == ballot.generation {
             sealed.mark = self.archive.mark();
-            let blank_ms = self.archive.blank_before_ms(cx);
+            let blank_ms = self.archive.mark().blank_before_ms();
             let blank_before = (blank_ms > 0).then(|| Register::Coflow(first_id_of(blank_ms)));
             sealed.holdings.blank_before = sealed.holdings.blank_before.max(blank_before);
             self.tell_mover(cx, group, ballot, ToMover::Sealed(sealed));

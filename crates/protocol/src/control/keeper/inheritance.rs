@@ -198,7 +198,7 @@ impl Keeper {
         };
         let is_blank = match copy.slot.accepted {
             Some(_) => self.inheritance.may_have_dropped(list, id),
-            None => copy.slot.blank || self.archive.is_blank(cx, id),
+            None => copy.slot.blank || self.archive.is_blank(id),
         };
         if std::mem::replace(&mut copy.slot.blank, is_blank) != is_blank {
             copy.store_slot(cx, id, None);
@@ -288,7 +288,8 @@ impl Keeper {
             (cx.generation(group)).is_some_and(|it| it.generation == generation)
         });
         let groups = Vec::from_iter(asked.into_iter().map(|(group, _)| group));
-        let dropped_ms = (self.archive.mark().dropped_ms).min(self.archive.blank_before_ms(cx));
+        let dropped_ms =
+            (self.archive.mark().dropped_ms).min(self.archive.mark().blank_before_ms());
         let copies = groups.iter().flat_map(|&group| self.copies.of(group, None));
         let held = copies.filter(|(id, copy)| id.created_ms() < dropped_ms && !copy.slot.blank);
         let is_last = |list: &HostList| Some(list) == cx.chain().forebears();

@@ -71,12 +71,6 @@ impl Tombstones {
         rest.map(|(&id, &ticket)| (id, ticket))
     }
 
-    /// The latest date that most of them, and no few, come after. That shows an ID to be old with no clock.
-    pub fn most_are_after_ms(&self, cx: &Context) -> u64 {
-        let most = page_size(cx).max(self.len() / 2);
-        (self.all.keys().nth_back(most)).map_or(0, |id| id.created_ms())
-    }
-
     /// The date from which they go to a keeper that recalls. No other proof stands for one that is not old by both clocks.
     pub fn latest_start_ms(&self, cx: &Context, askers_old_until_ms: u64) -> u64 {
         let old_ms = old_until_ms(cx).min(askers_old_until_ms);

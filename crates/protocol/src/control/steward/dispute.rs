@@ -39,6 +39,23 @@ impl Steward {
         }
     }
 
+    /// The keepers may have dropped the ID's tombstone. If no clock finds the ID old, it is as likely to be new.
+    pub(super) fn on_expiry(&mut self, cx: &mut Context) {
+        self.scrap_draft(cx);
+        let message = "this ID may have been used: its keepers have forgotten releases with later dates, as after \
+                       wrong clocks. Have a daemon issue a new ID, and submit under that";
+        let is_young = !self.term.finds_id_old();
+        for asked in self.parked.take() {
+            if is_young && matches!(asked.ask.op, Op::Submit { .. }) {
+                let error = Error::new(Code::Conflict, message);
+                cx.answer(asked.from, asked.ask.call, Answer::Error(error));
+            } else {
+                self.parked.edit(|all| all.push_back(asked));
+            }
+        }
+        self.stop(End::Expired);
+    }
+
     pub(super) fn on_unsound(&mut self, cx: &mut Context, record: &Record) {
         let message = "this coflow's stored record contradicts itself, which is a bug. Report that, and \
                        release the coflow, which deletes its data";

@@ -106,3 +106,15 @@ fn no_loss_among_six_keepers_gives_a_wrong_answer() {
 fn no_loss_among_nine_stable_hosts_gives_a_wrong_answer() {
     search(9, 2, 20);
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_lone_backup_from_before_a_move_brings_back_six_keepers() {
+    let case = Case {
+        fates: [&[Fate::Copy][..], &[Fate::Destroyed; 5]].concat(),
+        minority: 2,
+        moves: Moves::BeforeLoss,
+        workers_restart: true,
+    };
+    assert!(!case.play().broken.contains_key("stuck"), "a known issue");
+}

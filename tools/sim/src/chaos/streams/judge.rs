@@ -387,6 +387,8 @@ impl Chaos<'_> {
             (_, Ask::Reroute(_)) if names_leaver => {}
             (Code::Released | Code::Expired, _) if stream.phase >= Phase::Releasing => {}
             (Code::NotFound, Ask::Release) if stream.ticket.is_none() => {}
+            (Code::BadManifest, Ask::Release)
+                if stream.ticket.is_none() && error.message.contains("over a day ahead") => {}
             // The coflow has kept only batches that took files over.
             (Code::NotFound, Ask::Partitions(_)) => stream.list(Vec::new())?,
             // Jobs check the refusals of submissions.
