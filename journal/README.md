@@ -39,6 +39,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [carrier.md](carrier.md) | UDP against framed TCP |
 | | [sealing.md](sealing.md) | The handshake and the envelope |
 | | [versions.md](versions.md) | Releases and keys that change one host at a time |
+| | [one-stop.md](one-stop.md) | Version 5, what went with 0.5.0, and retired copies |
 | | [engine-threads.md](engine-threads.md) | The first threads and their bottlenecks |
 | | [workers.md](workers.md) | Threads that stand in for each other, and control apart from the data |
 | | [many-flows.md](many-flows.md) | No idle link beside a million flows |
@@ -56,14 +57,20 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [room.md](room.md) | Who gets disk space, and what a host does when its disk fails |
 | | [journals-with-ancestors.md](journals-with-ancestors.md) | How recovery merges journals, and how a copied directory is noticed |
 | | [absent-disks.md](absent-disks.md) | Using the disk that is mounted now, and doubting a loss |
+| | [roster-of-disks.md](roster-of-disks.md) | A start is whole only with every disk on its roster |
 | | [removing-disks.md](removing-disks.md) | Emptying a disk while its host runs |
 | | [old-disks.md](old-disks.md) | What the earliest releases' disks cannot prove, and the safe defaults |
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
 | | [source-sums.md](source-sums.md) | Keeping what identifies a complete coflow's bytes as safely as its verdict |
 | | [source-queues.md](source-queues.md) | A line for each disk, so that a slow source delays no other |
 | | [going-back.md](going-back.md) | How a host notices that its state is old |
-| | [lost-quorums.md](lost-quorums.md) | What a wiped or destroyed quorum leaves open, and what would close it |
-| | [bytes-of-the-call.md](bytes-of-the-call.md) | Sending only the bytes that a file had during its call |
+| | [lost-quorums.md](lost-quorums.md) | Settled verdicts, the date of a loss and the trusted mark: their search, and what each costs |
+| | [wiped-root.md](wiped-root.md) | Why a wiped voter waits as a copy does, and what sound work that could stop |
+| | [hosts-that-return.md](hosts-that-return.md) | Destroyed, forgotten and given-up hosts that run again |
+| | [bound-sources.md](bound-sources.md) | A call succeeds only when the log has its sources' sums, and what that does to the main job |
+| | [lost-pages.md](lost-pages.md) | A sender dates no file, and proves only that the kernel has lost none of it |
+| | [clients-and-bound-sources.md](clients-and-bound-sources.md) | Which of the clients' sources are final, and how a call waits |
+| | [bytes-of-the-call.md](bytes-of-the-call.md) | The dating of files, which bound sources replaced |
 | | [unsynced-sources.md](unsynced-sources.md) | Power cuts and failed writebacks on a sender |
 | | [proved-sources.md](proved-sources.md) | Files that have a writer, or could hide one |
 | | [shared-files.md](shared-files.md) | One version of a file that several batches name |
@@ -107,6 +114,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | Clients | [client-api.md](client-api.md) | The HTTP API |
 | | [defaults.md](defaults.md) | Which defaults were unsafe, and why the rest stay |
 | | [testers.md](testers.md), [changed-tests.md](changed-tests.md) | The testers of 0.6.0 and their finds, and a review of the tests that its fixes changed |
+| | [lease-permits.md](lease-permits.md) | Both ends bound a lease that deletes |
 | | [holds.md](holds.md) | Holds on a lease that outlive the daemon |
 | | [checks-at-the-edge.md](checks-at-the-edge.md) | Roots, users and checksums |
 | | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |
@@ -116,6 +124,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
 | | [spark-width.md](spark-width.md), [spark-bad-hosts.md](spark-bad-hosts.md) | Wide stages and small blocks, and going round a bad host |
 | | [spark-keeping.md](spark-keeping.md) | Keeping Spark's map outputs on other hosts, and the automatic default |
+| | [exact-values-in-python.md](exact-values-in-python.md) | Which types are joined, and how an empty partition gets its columns |
+| | [pieces-of-tables.md](pieces-of-tables.md) | Splitting any table, trimming dictionaries and views, and Dask on a full disk |
 | | [python-shuffle.md](python-shuffle.md) | The Python client, the shuffle class and the Dask plug-in: no HTTP library, asyncio by threads, small pieces, and two missed targets |
 | Tools | [simulated-figures.md](simulated-figures.md) | The simulated results on fresh seeds, against 0.1.0, and what got worse |
 | | [simulator-speed.md](simulator-speed.md) | Sharding the simulator |

@@ -69,3 +69,20 @@ Control bytes on the worst link, simulated, with callers that do not wait for th
 The last two were over 1% before, as the known issues say of dense open stages.
 
 The protocol gained 1,240 lines and lost 1,570, and the HTTP API gained 230 and lost 80.
+
+## The main job
+
+Release builds of 495d06da and ec521dc6 ran in turn on one virtual machine of 32 EPYC cores, once on each of three new seeds, with every byte checked. TCP is the pooled one, run just before each. The callers wait for their verdicts, and declare nothing.
+ec521dc6 has this rule, the roster of disks and the leases' permits, but not the settling of verdicts.
+
+| Case | Seed | Mean, ms: 0.6.0 | Now | TCP beside each | p99, ms: 0.6.0 | Now | CPU-s/GB: 0.6.0 | Now | Stolen: 0.6.0 | Now |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `fast` | 7101 | 73.0 | 49.9 | 131, 122 | 1,281 | 880 | 3.33 | 2.54 | 6% | 0% |
+| | 7102 | 68.9 | 53.5 | 78, 89 | 1,116 | 893 | 3.51 | 3.00 | 11% | 9% |
+| | 7103 | 265.8 | 65.8 | 157, 146 | 3,591 | 856 | 4.43 | 2.92 | 23% | 4% |
+| `blocks` | 7101 | 43.5 | 36.1 | 50, 50 | 414 | 389 | 3.47 | 2.83 | 0% | 0% |
+| | 7102 | 58.8 | 48.7 | 91, 94 | 1,164 | 821 | 3.41 | 3.04 | 4% | 3% |
+| | 7103 | 60.0 | 46.9 | 87, 72 | 469 | 523 | 3.62 | 3.07 | 3% | 1% |
+
+`blocks` takes 0.78 to 0.83 of its time, with 11 to 18% less CPU, and its p99 was worse on one seed. Take no ratio from `fast`: the hypervisor stole over 3% in five of its six runs, and more from 0.6.0 each time.
+The README's demo completed and verified all 300 stages, and gained 1.81 on fair sharing, where 0.6.0 gained 1.79.
