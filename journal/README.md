@@ -65,6 +65,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [source-queues.md](source-queues.md) | A line for each disk, so that a slow source delays no other |
 | | [going-back.md](going-back.md) | How a host notices that its state is old |
 | | [lost-quorums.md](lost-quorums.md) | Settled verdicts, the date of a loss and the trusted mark: their search, and what each costs |
+| | [soak-with-lost-quorums.md](soak-with-lost-quorums.md) | Lost quorums among the soak's faults, and what they found |
 | | [wiped-root.md](wiped-root.md) | Why a wiped voter waits as a copy does, and what sound work that could stop |
 | | [hosts-that-return.md](hosts-that-return.md) | Destroyed, forgotten and given-up hosts that run again |
 | | [bound-sources.md](bound-sources.md) | A call succeeds only when the log has its sources' sums, and what that does to the main job |
