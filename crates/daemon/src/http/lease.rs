@@ -3,17 +3,17 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tagflow_api::CoflowId;
+use tagflow_api::{Code, CoflowId};
 use tagflow_protocol::request::{Call, Caller, Request, Response};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::App;
 use super::connections::Connection;
 use super::stream::drained;
 use super::threads::rationed;
 use super::upload::Upload;
+use super::{App, Refusal};
 use crate::Engine;
 
 /// Most reads end sooner than this, and cost the engine nothing. It is a fifth of the least lease.
@@ -49,6 +49,29 @@ pub async fn hold(engine: &Engine, id: CoflowId, caller: &Caller) {
 pub async fn hold_for_good(engine: &Engine, id: CoflowId, caller: &Caller) -> Infallible {
     hold(engine, id, caller).await;
     std::future::pending().await
+}
+
+/// Has a call that no steward hears of count for the lease, as a read does.
+pub async fn renewing(
+    app: &App,
+    id: CoflowId,
+    caller: &Caller,
+    call: impl Future<Output = Result<(), Refusal>>,
+) -> Result<(), Refusal> {
+    let held = async {
+        sleep(FIRST_PAUSE).await;
+        hold_for_good(&app.engine, id, caller).await
+    };
+    tokio::select! {
+        outcome = call => outcome?,
+        never = held => match never {},
+    }
+    match app.call(id, caller, Call::ReadOn).await {
+        Err(refusal) if matches!(refusal.0.code, Code::Unavailable | Code::Overloaded) => {
+            Err(refusal)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The coflow counts as being read until this is dropped, and then until the client has emptied

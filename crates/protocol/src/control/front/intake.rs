@@ -53,7 +53,7 @@ impl Control {
             }
             Call::Spend(flows) => return self.spend_loan(&caller, flows),
             Call::Hold => return self.start_hold(request, id, caller),
-            Call::ReadOn if is_held || self.members.may_read_on(now, id) => {
+            Call::ReadOn if is_held || self.members.read_on(&mut self.cx, id) => {
                 return self.cx.reply(request, Response::Renewed);
             }
             Call::Renew | Call::ReadOn if let Some(hold) = self.unrecorded_hold(id, &caller) => {
