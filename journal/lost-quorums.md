@@ -58,6 +58,7 @@ What we found on the way:
 | A survivor has heard of an ID's issue, and the destroyed admitted it | A move that brings a later date clears such word |
 | A read of a forgotten batch said that the coflow has no such flow | It answers `conflict` |
 | A host with no vote never hears that keepers have restarted, so they ignore its word of an issue | It trusts a boot only while its link shows the same, which costs an idle one a round trip. A keeper also answers stale word with its boot |
+| One slow recall heard of four losses among six, of which two were mended before the last began. The soak found that false date | A recall that sees a lost quorum asks those keepers once more |
 | Beside a dead mate, `handovers_left` fell to 0 while a keeper still counted as lost. The soak's operator then copied the next disk, and four of six added up | The gauge counts each group with a loss, and an unconfirmed copy |
 
 We first had such a host forget all boots when its chain recorded a restore. It learns of that up to a beat late, and a wiped quorum outside the root records none.

@@ -269,3 +269,25 @@ fn a_keeper_has_handovers_left_for_as_long_as_it_counts_towards_a_lost_quorum() 
     cluster.boot(5);
     await_handovers(&mut cluster);
 }
+
+/// Host 0 hears of the first two losses, and sleeps while those are mended and a fourth begins.
+#[test]
+fn losses_that_one_recall_hears_of_at_different_times_are_no_lost_quorum() {
+    let mut cluster = Cluster::new(6);
+    cluster.copies = vec![0, 1, 2];
+    power_cut(&mut cluster, 5);
+    cluster.sleep(SECOND);
+    let asleep = cluster.hosts.remove(&0).unwrap();
+    cluster.boot(5);
+    cluster.sleep(3 * SECOND);
+    cluster.copies = vec![5];
+    cluster.kill(5);
+    cluster.hosts.insert(0, asleep);
+    cluster.on(0, |host, now| host.handle_timeout(now));
+    cluster.network.cuts.extend((1..5).map(|host| (host, 5)));
+    cluster.boot(5);
+    cluster.sleep(5 * SECOND);
+    cluster.network.cuts.clear();
+    await_handovers(&mut cluster);
+    admit(&mut cluster, 0);
+}
