@@ -322,6 +322,18 @@ impl Chaos<'_> {
                 spoiled.iter().any(may_lack),
                 "a copy or the source is sound",
             ),
+            // Only another of its receivers could show that a changed source still has a saved batch's lost flow.
+            Code::HostLost
+                if let Some(host) = error.host
+                    && self.away_ms(now, host) > 0.0
+                    && spoiled.iter().any(|batch| {
+                        stream.attempts[*batch as usize].is_saved
+                            && may_lack(batch)
+                            && self.holders_of_batch(stream, *batch).any(|it| it == host)
+                    }) =>
+            {
+                Ok(())
+            }
             _ => {
                 let event = Event::TurnedAway {
                     coflow: coflow(number),
