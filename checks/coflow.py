@@ -213,6 +213,13 @@ class Coflow:
         sent = [flows_of(call.request) for call in self.tries("submit", "add")]
         return [flow for flows in sent + self.routes for flow in flows]
 
+    def unsummed_since(self) -> float:
+        """When the first call began that named a flow with no `crc32c`."""
+        named = [(call, flows_of(call.request)) for call in self.tries("submit", "add")]
+        named += [(call, self.routed(call.batch)) for call in self.tries("reroute")]
+        starts = (c.start for c, flows in named for f in flows if "crc32c" not in f)
+        return min(starts, default=NEVER)
+
     def rationed(self) -> bool:
         labels = {call.request.get("label") for call in self.tries("submit")}
         return bool(labels & {RATIONED, RATIONED_UNDER_LOAD})

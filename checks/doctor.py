@@ -13,6 +13,7 @@ from .record import (
     QUOTA_BYTES,
     RATIONED,
     RATIONED_UNDER_LOAD,
+    UPGRADE,
     Call,
     Fault,
     Record,
@@ -263,6 +264,18 @@ def disk_given_up_too_soon(record: Record) -> None:
         call.answer |= {"state": "failed", "failure": failure}
 
 
+def older_release_blamed_for_a_later_batch(record: Record) -> None:
+    coflow = plain(record, opened=True)
+    stop = (coflow.born + min(call.start for call in coflow.tries("add"))) / 2
+    record.faults = [Fault("down", [99], stop, stop, UPGRADE)]
+    failure = {
+        "code": "source_missing",
+        "message": "a release before 0.7.0 took its call",
+    }
+    for call in coflow.verdicts:
+        call.answer |= {"state": "failed", "failure": failure}
+
+
 def dead_host_awaited(record: Record) -> None:
     answer = {"failure": {"code": "host_lost", "host": 1}}
     end = record.host_timeout + 7
@@ -412,6 +425,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         disk_given_up_too_soon,
         full_disk_elsewhere_blamed,
         failed_before_the_rewrite,
+        older_release_blamed_for_a_later_batch,
     ],
     "dead_hosts_are_given_up": [dead_host_awaited],
     "copies_stay_sound": [bad_copy_hidden],

@@ -101,13 +101,13 @@ class Record:
     retention: float = 3600.0
     link_gbps: float = 0.1
 
-    def upgrade_explains(self, cause: Json, born: float, at: float) -> bool:
+    def upgrade_explains(self, cause: Json, named: float, at: float) -> bool:
         """An older release answered calls without sums, so a source that it left unfinished may have no proof."""
         return (
             cause["code"] == "source_missing"
             and "a release before 0.7.0 took its call" in cause.get("message", "")
             and any(
-                fault.how == UPGRADE and born < fault.end and fault.start < at
+                fault.how == UPGRADE and named < fault.end and fault.start < at
                 for fault in self.faults
             )
         )

@@ -294,8 +294,7 @@ def failures_have_causes(coflow: Coflow) -> Findings:
             short = code == "source_changed" and coflow.overstated()
             short |= code == "source_changed" and coflow.stand_in_may_clash(at)
             fair = short or coflow.impossible() or coflow.source_may_be_gone(at)
-            if any("crc32c" not in flow for flow in coflow.named()):
-                fair |= coflow.record.upgrade_explains(failure, coflow.born, at)
+            fair |= coflow.record.upgrade_explains(failure, coflow.unsummed_since(), at)
         else:
             fair = code == "source_forbidden" and coflow.impossible()
         if not fair:

@@ -57,6 +57,13 @@ class History:
     def did(self, op: str, batch: int, before: float) -> bool:
         return any(call.batch == batch and call.start < before for call in self.of(op))
 
+    def first_named(self, flow: Flow) -> float:
+        """When the first call for the flow's batch began."""
+        calls = self.of("add", "keep_files", "keep_bytes")
+        if not self.manifest.get("open"):
+            calls += self.of("submit")
+        return min((it.start for it in calls if it.batch == flow[0]), default=inf)
+
     def faults(self, since: float, until: float) -> list[Fault]:
         return [f for f in self.record.faults if f.end > since and f.start < until]
 
@@ -136,9 +143,10 @@ class History:
                     for it in known
                 )
             case "source_missing":
-                return self.record.upgrade_explains(
-                    cause, self.calls[0].start, by
-                ) or any(self.may_miss_source(flow, by) for flow in flows)
+                named = min(map(self.first_named, flows), default=inf)
+                return self.record.upgrade_explains(cause, named, by) or any(
+                    self.may_miss_source(flow, by) for flow in flows
+                )
             case "withdrawn":
                 return any(self.did("withdraw", batch, by) for batch, _ in flows)
             case "superseded":

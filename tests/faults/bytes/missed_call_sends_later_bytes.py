@@ -34,7 +34,9 @@ def name(change, is_batch):
     url = c.submit(FRONT, {"open": True})[0] if is_batch else None
     c.file((file := new_id()) + ".other", NEW)
     path = c.file(file, OLD)
-    return Call(c, one_flow(path), partial(change, path), url)
+    return Call(
+        c, one_flow(path), partial(change, path), url, restarts=fault == "all restart"
+    )
 
 
 def restart_others():

@@ -19,12 +19,16 @@ AWAY_S = 3
 CALLERS = ThreadPoolExecutor(256)
 
 
-def persist(c, host, url, body, **options):
-    """The first answer to a PUT that does not ask for a repeat."""
+def persist(c, host, url, body, restarts=False, **options):
+    """The first answer to a PUT that is not `unbound`.
+
+    If the keepers or the called host are to restart, any 503 or broken connection is repeated too.
+    """
     end = time.time() + 120
     while True:
         status, answer = c.call(host, "PUT", url, body, **options)
-        if status not in (0, 503) or time.time() > end:
+        is_unbound = status == 503 and answer.get("unbound")
+        if not (is_unbound or restarts and status in (0, 503)) or time.time() > end:
             return status, answer
         time.sleep(0.05)
 

@@ -2,7 +2,7 @@
 """A read gives "one whole version of the source, or an error".
 
 A producer submits 256 MiB of a file that it keeps open. The sender is paused once it has begun to take the digest. After the answer the producer overwrites
-half of the last 2 MiB, and appends a line. The sender wakes, and the other half follows 8 s later. The coflow must fail, or have the old or the new bytes.
+half of the last 2 MiB, and appends a line. The sender wakes, and the other half follows 8 s later. The coflow must fail, or have the old bytes.
 With --in-place nothing is appended."""
 
 import os
@@ -53,6 +53,6 @@ got = (
     else data["code"]
 )
 finish(
-    end == "source_changed" or (end == "complete" and data[TAIL:] in (OLD, NEW)),
+    end == "source_changed" or (end == "complete" and data[TAIL:] == OLD),
     "the coflow is %s, and a read gives %s" % (end, got),
 )

@@ -2,7 +2,7 @@
 """A read gives "one whole version of the source, or an error: never short, empty or mixed data".
 
 Two finished, closed files are submitted while their sender is paused: one whole, and one as a batch once the sender is known to be silent. A second run of
-their job at once rewrites half of each in place, and the sender wakes. Each coflow must fail, or have the old or the new bytes. A third file is written
+their job at once rewrites half of each in place, and the sender wakes. Each coflow must fail, or have the old bytes. A third file is written
 just before its batch, and is left open and unchanged. Its coflow must complete while the file is open. With --control the rewrites end before the sender wakes."""
 
 import signal
@@ -52,6 +52,6 @@ with Cluster(6) as c:
             end = names.get(data, "mixed") if status == 200 else data["code"]
         found.append(end)
 finish(
-    found[0] == "old" and set(found) <= {"old", "new", "source_changed"},
+    found[0] == "old" and set(found) <= {"old", "source_changed"},
     "the open file's, the batch's and the whole submission's coflows give %s" % found,
 )

@@ -2,7 +2,7 @@
 """A read gives "one whole version of the source, or an error", and "every call is safe to repeat, at the same host or another".
 
 A finished, closed file is added as a batch while its sender restarts, and the call is answered. A second run of its job rewrites half of it in place. The steward
-dies, and the owner repeats its batch at another host. The sender returns, and the rewrite ends 4 s later. The coflow must fail, or have the old or the new bytes.
+dies, and the owner repeats its batch at another host. The sender returns, and the rewrite ends 4 s later. The coflow must fail, or have the old bytes.
 With --control the batch is not repeated."""
 
 import sys
@@ -39,6 +39,6 @@ got = (
     else data["code"]
 )
 finish(
-    end == "source_changed" or (end == "complete" and data in (OLD, NEW)),
+    end == "source_changed" or (end == "complete" and data == OLD),
     "the coflow is %s, and a read gives %s" % (end, got),
 )

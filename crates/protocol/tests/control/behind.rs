@@ -144,7 +144,7 @@ fn a_founder_that_died_in_the_first_write_can_be_declared_after_a_power_cut() {
 /// destroyed, and any cut follows. Each side declares whom it cannot reach.
 #[test]
 fn no_mix_of_old_disks_cuts_and_declarations_gives_a_second_verdict() {
-    for seed in 0..30 {
+    for (seed, settles) in (0..30).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (mut rng, mut cluster) = (fastrand::Rng::with_seed(seed), Cluster::new(1));
         let (mut ids, mut snapshots) = (Vec::new(), Vec::new());
         for size in 2..=6 {
@@ -157,7 +157,9 @@ fn no_mix_of_old_disks_cuts_and_declarations_gives_a_second_verdict() {
         }
         let cancelled = ask(&mut cluster, 5, &ids, Call::Cancel);
         // Declarations can cost a quorum, which only a settled verdict outlasts.
-        cluster.sleep(SECOND);
+        if settles {
+            cluster.sleep(SECOND);
+        }
         let witnessed = cluster.hosts[&0].progress();
         let (mut snapshot, mut destroyed) = (rng.usize(..snapshots.len()), Vec::new());
         for host in 0..3 {
@@ -193,7 +195,11 @@ fn no_mix_of_old_disks_cuts_and_declarations_gives_a_second_verdict() {
             let answers = ask(&mut cluster, host, &ids, Call::Seal);
             for (answer, verdict) in answers.iter().zip(&cancelled) {
                 let is_right = answer == verdict || *answer == Err(Code::Unavailable);
-                assert!(is_right, "seed {seed}: host {host} says {answer:?}");
+                let is_refused = !settles && *answer == Err(Code::Conflict);
+                assert!(
+                    is_right || is_refused,
+                    "seed {seed}, {settles}: host {host} says {answer:?}"
+                );
             }
         }
     }

@@ -678,3 +678,70 @@ fn clocks_that_all_go_back_over_a_restart_excuse_no_doubt() {
     (0..8).for_each(|host| cluster.boot(host));
     assert!(seal(&mut cluster, id).is_err(), "a known issue");
 }
+
+#[test]
+fn an_older_releases_bound_source_that_is_rewritten_during_the_stop_has_changed() {
+    let (mut cluster, id) = stopped(shuffle(&[1], &[2]), true);
+    make_older(&mut cluster);
+    rewrite(&mut cluster, 1, 1);
+    (0..8).for_each(|host| cluster.boot(host));
+    assert_eq!(seal(&mut cluster, id), Err(Code::SourceChanged));
+}
+
+#[test]
+fn a_deposed_steward_that_awaits_a_sender_does_not_deny_the_coflow() {
+    // An admission waits 1.5 s for its sender. Only before that can another manifest take the ID.
+    for (seconds, elsewhere) in [(1, open()), (2, Call::Status)] {
+        let mut cluster = Cluster::new(6);
+        cluster.written.insert("data-1".into(), 15 * SECOND);
+        let id = cluster.id();
+        cluster.start(0, id, call(Kind::Submit));
+        cluster.sleep(seconds * SECOND);
+        isolate(&mut cluster, &[0, 1]);
+        cluster.ok(3, id, elsewhere);
+        let lookup = cluster.start(0, id, Call::Status);
+        cluster.sleep(SECOND);
+        cluster.network.cuts.clear();
+        let answer = cluster.finish(lookup);
+        assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+    }
+}
+
+/// Makes each call while there is no quorum, and requires that its open file is sent. Says which first answers were unbound.
+fn unbound_after_no_quorum() -> Vec<(Kind, u64)> {
+    let mut unbound = Vec::new();
+    for kind in [Kind::Add, Kind::Reroute] {
+        for seconds in [3, 12] {
+            let (mut cluster, id) = prepare(kind);
+            cluster.written.insert("data-1".into(), 100 * MILLISECOND);
+            (2..8).for_each(|host| cluster.kill(host));
+            let request = cluster.start(0, id, call(kind));
+            cluster.sleep(seconds * SECOND);
+            assert!(
+                cluster.take_reply(request).is_none(),
+                "{kind:?}, {seconds} s"
+            );
+            (2..8).for_each(|host| cluster.boot(host));
+            let mut answer = cluster.finish(request);
+            if let Response::Unbound(..) = answer {
+                unbound.push((kind, seconds));
+                answer = repeat(&mut cluster, 0, id, call(kind));
+            }
+            assert_succeeds(answer);
+            assert_eq!(seal(&mut cluster, id), Ok(()), "{kind:?}, {seconds} s");
+        }
+    }
+    unbound
+}
+
+#[test]
+fn a_call_that_waited_for_a_quorum_sends_its_open_file_if_it_is_repeated() {
+    unbound_after_no_quorum();
+}
+
+#[test]
+#[should_panic(expected = "the sender had no time")] // Expected to fail
+fn the_wait_for_a_sender_starts_when_the_keepers_have_chosen_its_work() {
+    let unbound = unbound_after_no_quorum();
+    assert!(unbound.is_empty(), "the sender had no time: {unbound:?}");
+}

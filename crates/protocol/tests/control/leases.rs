@@ -724,7 +724,7 @@ fn a_wait_that_ends_in_trouble_leaves_the_whole_lease() {
 
 #[test]
 fn a_read_that_begins_while_the_roll_call_waits_for_a_dead_host_keeps_the_lease() {
-    for dead in 3..12 {
+    for (dead, cut_s) in (3..12).flat_map(|dead| [(dead, 25), (dead, 35)]) {
         let mut cluster = Cluster::new(12);
         let id = cluster.id();
         cluster.ok(0, id, leased(30_000));
@@ -735,10 +735,40 @@ fn a_read_that_begins_while_the_roll_call_waits_for_a_dead_host_keeps_the_lease(
         assert!(matches!(read, Response::Located { .. }), "{read:?}");
         cut_off(&mut cluster, 2);
         let hold = cluster.start(2, id, Call::Hold);
-        cluster.sleep(25 * SECOND);
+        cluster.sleep(cut_s * SECOND);
         cluster.network.cuts.clear();
         cluster.sleep(100 * SECOND);
-        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES, "host {dead}");
+        assert_eq!(
+            cluster.stored_bytes(2),
+            FLOW_BYTES,
+            "host {dead}, {cut_s} s"
+        );
+        cluster.on(2, |host, _| host.abandon_request(hold));
+        cluster.sleep(200 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), 0);
+    }
+}
+
+#[test]
+fn a_read_that_begins_in_a_cut_during_the_roll_call_is_refused_or_keeps_the_lease() {
+    for dead in 3..12 {
+        let mut cluster = Cluster::new(12);
+        let id = cluster.id();
+        cluster.ok(0, id, leased(30_000));
+        cluster.sleep(28 * SECOND);
+        cluster.kill(dead);
+        cluster.sleep(47 * SECOND);
+        cut_off(&mut cluster, 2);
+        let read = cluster.start(2, id, locate(0, 0));
+        let hold = cluster.start(2, id, Call::Hold);
+        cluster.sleep(25 * SECOND);
+        cluster.network.cuts.clear();
+        let is_served = matches!(cluster.finish(read), Response::Located { .. });
+        cluster.sleep(100 * SECOND);
+        assert!(
+            !is_served || cluster.stored_bytes(2) == FLOW_BYTES,
+            "host {dead}"
+        );
         cluster.on(2, |host, _| host.abandon_request(hold));
         cluster.sleep(200 * SECOND);
         assert_eq!(cluster.stored_bytes(2), 0);

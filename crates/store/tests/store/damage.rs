@@ -356,9 +356,24 @@ fn a_wiped_header_costs_no_frame_after_it() {
     assert_eq!(served, [true, false, true]);
 }
 
-/// Releases before 0.5.0 numbered their segments from 0, and no start may search those.
+/// Releases before 0.5.0 numbered their segments from 0.
 #[test]
-fn a_segment_with_a_low_number_is_rewritten_under_a_random_one() {
+#[should_panic(expected = "the sound frame is not found")] // Expected to fail
+fn a_wiped_header_costs_no_later_frame_in_a_segment_with_a_low_number() {
+    let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    flows.iter().for_each(|&flow| host.save(flow));
+    drop(host);
+    disk.lose_journal();
+    disk.edit(SEGMENT, |bytes| bytes[BLOCK..][..512].fill(0));
+    let host = Host::on(&disk, random_numbers());
+    assert!(host.serves(flows[0]));
+    assert!(host.serves(flows[2]), "the sound frame is not found");
+}
+
+/// Releases before 0.5.0 numbered their segments from 0, and no start may search those.
+fn rewrite_low_segment() -> (MemoryDisk, [Flow; 3]) {
     let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
@@ -375,8 +390,34 @@ fn a_segment_with_a_low_number_is_rewritten_under_a_random_one() {
         .into_iter()
         .filter_map(|it| it.strip_prefix("segment-")?.parse().ok());
     assert!(numbers.min() >= Some(1u64 << 32));
+    (disk, flows)
+}
+
+#[test]
+fn a_segment_with_a_low_number_is_rewritten_under_a_random_one() {
+    let (disk, flows) = rewrite_low_segment();
     let host = Host::on(&disk, random_numbers());
     assert!(flows.iter().all(|&flow| host.serves(flow)));
+}
+
+#[test]
+#[should_panic(expected = "other flows are lost")] // Expected to fail
+fn a_wiped_header_in_a_rewritten_segment_costs_one_flow() {
+    let (disk, flows) = rewrite_low_segment();
+    let is_written = |it: &String| it.starts_with("segment-") && !disk.contents(it).is_empty();
+    let rewritten = disk.files().into_iter().find(is_written).unwrap();
+    disk.edit(&rewritten, |bytes| bytes[..512].fill(0));
+    let host = Host::on(&disk, random_numbers());
+    let served = flows.iter().filter(|&&flow| host.serves(flow)).count();
+    let bytes = disk.contents(&rewritten);
+    let left = bytes
+        .chunks(BLOCK)
+        .filter(|it| it.starts_with(b"Tagflow1"))
+        .count();
+    assert!(
+        served >= 2,
+        "other flows are lost: {served} served, {left} headers left"
+    );
 }
 
 /// Damages the first of three frames' header, releases the second, and loses the journal. Says which are then served.

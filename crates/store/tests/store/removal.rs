@@ -426,7 +426,8 @@ fn a_removed_disk_is_not_missed() {
         remove(&host, gives_up).unwrap();
         await_removal(&mut host);
         host.store.close();
-        assert!(!open(&disks[1..]).store.has_lost_journal());
+        let store = open(&disks[1..]).store;
+        assert!(!store.has_lost_journal() && store.awaited_journal().is_none());
     }
 }
 
@@ -442,9 +443,14 @@ fn a_removed_disk_is_not_missed_for_one_that_was_away_until_it_is_added() {
     disks[2].state().recover();
     open(&disks[2..]).store.close();
     let host = open(&disks[1..]);
-    assert!(!host.store.has_lost_journal());
+    assert!(!host.store.has_lost_journal() && host.store.awaited_journal().is_none());
     host.store.close();
     open(&disks).store.close();
+    disks[0].state().dead = true;
+    let host = open(&disks);
+    assert!(host.found.missing_disk.is_some());
+    host.store.close();
+    disks[0].state().recover();
     assert!(open(&disks[1..]).store.has_lost_journal());
 }
 

@@ -245,12 +245,8 @@ fn random_loss_does_not_shut_a_racks_link() {
     let mut times = Vec::from_iter((1..=29).map(time));
     times.sort_by(f64::total_cmp);
     // With no exchange it takes 2.2 s. One run in five is unlucky in what it loses, and takes 3 to 7 s.
-    // These are the best, the median and the worst of five runs, as a rule.
-    let [best, median, worst] = [4, 14, 24].map(|at| times[at]);
-    assert!(
-        best < 2_500.0 && median < 3_000.0 && worst < 7_000.0,
-        "{times:?}"
-    );
+    assert!(times[4] < 2_500.0 && times[14] < 3_000.0, "{times:?}");
+    assert!(times[27] < 7_000.0 && times[28] < 10_000.0, "{times:?}");
 }
 
 #[test]

@@ -1,0 +1,105 @@
+# A review of the tests that changed since 0.6.0
+
+When a test fails, the system is fixed. A test that is itself wrong is replaced with one as strict. This is a model's review, by one that wrote none of the changes.
+
+It covers 495d06da to 4937d9b3, and three branches that were then unmerged: 339fa8a8 (files), 08437b62 (clocks and IDs) and the soak of ea332a74.
+**Every ruling comes from reading.** Another model then tried the replacements, and [a table](#what-is-applied) says what came of each. A star marks what was not on its author's list.
+
+## Rulings
+
+"Ordered" means a cost of the new promises: bound sources, one stop for the upgrade, and the rules for lost state.
+
+| What changed | Ruling |
+|---|---|
+| `checks/`: `is_mixed` and its excuses are gone. The `reused` story, `final`, two forgeries | Stricter |
+| `checks/`: `upgrade_explains` | Ordered, but too wide (2) |
+| Soak: later bytes are always wrong | Stricter |
+| Soak: `AwaitsDisk`, `Withheld`, a restored host's second deletion | Ordered. Each is tied to its recorded fault |
+| Soak: the wait beside a stopped leaver, and `bad_manifest` for a release | Ordered, but too wide (3, 4) |
+| `random_loss_does_not_shut_a_racks_link` | Weaker (1) |
+| Leases: a lapse one lease later beside a dead receiver, a first read after a roll call, seven minutes of faults | Ordered. `long_cuts.rs` bounds the deletion from both sides |
+| Leases: the cut that now follows the read | Weaker (5) |
+| Store: the low-numbered segment | Weaker (6) |
+| Store: the wiped lead, the current journal, renames | As strict, or stricter |
+| Store: `has_lost_journal` | One case lost (7) |
+| Thirteen scripts on missed calls, merged into three | As strict. Each case wants one exact end |
+| Rollbacks and mixed hosts, deleted or made one stop | Ordered, but for the stale witness (8) and the swaps (13) |
+| `allow_unbound`, `ok_unbound`, issued IDs, one `restore accept`, `let_found` | Ordered. The assertions stay |
+| `rigs/absence.py`, and the failed writeback on XFS | Weaker (9, 10) |
+| `writers.rs`, replaced by `binding.rs` | Ordered, but for two tests (11) |
+| `behind.rs` sleeps after its verdicts | Ordered, but the old case can stay (12) |
+| `upgrade_after_disk_change_bars_open_coflows` runs a command | Ordered |
+| Older sources with no sum fail. A stale list waits. `conflict` for `expired` | Ordered |
+| Five expected failures moved to `assumptions.rs` | They stay, as A1 to A3 |
+| Scripts fail if a daemon has panicked * | Stricter |
+
+## Weaker changes, and their replacements
+
+1. **`tools/sim/src/stages/racks.rs`.** Seeds changed after a failure, and the slowest four of 29 now have no limit. A stall in one run of ten was caught 41% of the time, and is now caught 16%.
+   Keep `times[4] < 2_500.0` and `times[14] < 3_000.0`. Replace `times[24]` by `times[27] < 7_000.0 && times[28] < 10_000.0`, which catches 80%. If that fails, it is a known issue.
+2. **`checks/rules.py` and `checks/copies/history.py`.** The excuse is dated by the coflow's first call. So it covers a batch that the *new* release took, in an older open coflow.
+   For `born`, pass the start of the earliest call that named a flow in question with no `crc32c`. In copies, that is the first call for that flow's batch. Add a forgery to `checks/doctor.py`: this failure, on a coflow whose only batch came after the stop.
+3. **`tools/sim/src/chaos/leavers.rs`.** Any unanswered submit, add or reroute gets a host timeout more if its job names a stopped leaver at all: even as a receiver, and even with `allows_unbound`. No such call may wait.
+   Set `is_unanswered` only if `!allows_unbound(call.job)`, and count it only for a leaver that is the job's sender, or a stand-in sender of its reroute.
+4. **`tools/sim/src/chaos/calls.rs`, `swept`.** Under wild clocks any `bad_manifest` passes, even for an admitted coflow. Add `&& self.jobs[call.job].ticket.is_none() && error.message.contains("over a day ahead")`, as the like excuse in `streams/judge.rs` * has.
+5. **`leases.rs`, `a_read_that_begins_while_the_roll_call_waits_for_a_dead_host_keeps_the_lease`.** The read now renews a lease of 30 s before a cut of 25 s, so the lease never runs out in the cut.
+   Run both orders. With the cut first, start the read, heal, and require: either it was not served, or the bytes stay. With the read first, cut for 35 s too.
+6. **`crates/store/tests/store/damage.rs`.** The low-segment test damages nothing now, and the bug that remains has no test. A6 as drafted names 0.3.0, while low numbers last until 0.5.0.
+   Put back `nor_does_it_in_a_segment_with_a_low_number` unchanged, as expected to fail, with a row or an assumption that covers it. In the new test, zero 512 bytes at the rewritten segment's first frame after `lose_journal`, and require the two other flows.
+7. **`crates/store/tests/store/removal.rs`.** `a_removed_disk_is_not_missed_for_one_that_was_away_until_it_is_added` lost its start with disk 0 dead.
+   Add that start before the last line, require `found.missing_disk.is_some()`, and then recover the disk. Beside each `!has_lost_journal()` after a removal, also require `awaited_journal().is_none()`.
+8. **The three stale-witness scripts** are deleted with no successor. Released versions can still leave that state, and going-back.md says that its hosts wait for `restore accept`.
+   Put back `reboot_revives_stale_witness.py`, with 0.6.0 for the first upgrade and one stop for the second. The hosts must settle, or name `restore accept` and settle after it. The saved flow must read `ok`.
+9. **`tests/faults/rigs/absence.py`, `persist`** *. It repeats any 503 and any broken connection for 120 s. Its scripts used to demand 200 at once.
+   Repeat only while `answer.get("unbound")`. Allow the rest by an argument, for rounds that restart the keepers or the called host.
+10. **`bytes/paused_sender_sends_older_bytes_on_xfs.py`.** The writeback failed straight after the old answer, and now fails 3.5 s into the call. A8 excuses only the first second. Run each case with `time.sleep(1.5)` too.
+11. **`writers.rs`** *. Two tests have no successor, though their promises stand. Port them to `binding.rs`:
+    - `a_deposed_steward_that_awaits_a_sender_does_not_deny_the_coflow`: its status must not be `not_found`.
+    - `the_wait_for_a_sender_starts_when_the_keepers_have_chosen_its_work`: after 3 and 12 s with no quorum, the call succeeds and the open file is sent.
+12. **`behind.rs`, `no_mix_of_old_disks_cuts_and_declarations_gives_a_second_verdict`.** A sleep was added after seed 12 failed. Run `for settles in [true, false]`, and allow `conflict` only without the sleep.
+13. **`bytes/upgrade_hides_*`** now pass whether or not their swap happens, since any older source with no sum fails.
+    In `upgrade_hides_swapped_directory.py`, add a run that declares the first file's `crc32c`. It must fail, give no bytes, and not blame the older release.
+    In `an_older_releases_source_is_sent_only_against_a_sum`, add a rewrite during the stop, and require `source_changed` where the source is bound.
+
+Three scripts are as strict as before, but laxer than the new promise. `append_hides_overwrite_of_open_file`, `repeated_batch_is_dated_anew` and `paused_sender_sends_half_written_source` accept bytes that were written after the 200. They should accept only the old bytes or `source_changed`.
+
+## What is applied
+
+| Replacement | Applied | What came of it |
+|---|---|---|
+| 1. Random loss | Yes | Passes |
+| 2. The upgrade's excuse | Yes | `checks.local`, `checks.upgrade` and `checks.copies` from 0.6.0 pass. The new forgery is caught, and the old rule misses it. It was run alone, since two records of 20 s were too short for the whole doctor. A coflow's failure is still dated by the first of all its batches with no sum |
+| 3. The wait beside a leaver | **No** | Not tried |
+| 4. `swept` | **No** | Not tried |
+| 5. A read and a cut | Yes | Both orders pass, and the cut of 35 s |
+| 6. The low segment | Yes | **Both cases are expected to fail.** The old one is back under a fuller name. After the rewrite, a wiped header and a lost journal cost all three flows, since the rewrite puts them in one frame. The review had supposed a frame for each |
+| 7. The dead disk | Yes | Passes |
+| 8. The stale witness | Yes | Passes: the hosts settle, and the flow reads |
+| 9. `persist` | Yes | It makes no script fail. Only the round that restarts the keepers repeats other errors |
+| 10. The writeback at 1.5 s | Yes | **It found wrong bytes,** for a late source whose sender is paused, in all six tries whose ends were read. That case is `brief_pause_sends_older_bytes_of_late_source`, expected to fail. The eleven other cases pass |
+| 11. Two tests of `writers.rs` | Yes | The deposed steward passes. Its rival manifest now comes at 1 s, since at 2 s the admission is chosen and `conflict` is right. At 2 s a status takes its place. **The wait for a sender is expected to fail:** after 12 s with no quorum the first answer is `unbound`. A second test shows that a repeat succeeds |
+| 12. No sleep after the verdicts | Yes | Passes |
+| 13. The swaps | Yes | Both pass. The declared sum is in `upgrade_hides_swap_from_declared_sum`, whose control completes |
+| The three laxer scripts | Yes | They pass with only the old bytes or `source_changed` |
+
+The scripts and `checks` ran on 5ff70d7f. Nobody else has checked these replacements.
+
+## The proof in hosts-that-return.md
+
+**Fewer than a quorum: it holds.** The destroyed and the unsealed are the voters less a quorum, or the destroyed alone. Its test plays 2, 3, 4, 6 and 9 hosts, and not "every such count among 2 to 9".
+
+**A quorum: it holds for what it says, and that is less than is needed.** No refusal or wait can stop the declared side, or let the survivors tell a cut from a loss. But a row leaves the table only if no refusal would prevent the *wrong answer*.
+The proof weighs only a refusal of everything. The survivors already answer `conflict` for older IDs with no settled verdict. By reading, the second verdict in its test comes from one new ID, which the survivors issue and the old side also admits.
+
+A narrower refusal would seem to stop that, at no cost within the table. IDs that are issued after the acceptance carry its mark, a cluster refuses a mark that it does not know, and the survivors refuse all other new IDs for good. Its price is clients' own IDs, after such a recovery.
+
+So the page must do one of two things. It can show a wrong answer that outlasts this refusal, with a test: a release or a lapse on one side, while the other still serves or renews, is the likely one. Or it can call A3 a choice here, and give that price. [It now does the second](hosts-that-return.md).
+
+## Not checked
+
+- `tools/sim/src/world`, the unit tests inside `src`, and the clients' tests beyond `test_hold.py`.
+- Whether new and merged scripts fail on 0.6.0, and the new searches' own judges (`lost_state`, `roster.rs`).
+- The deleted scripts that went back or mixed releases were judged by their successors and their authors' notes. Of those merged, three were read in full.
+- Whether a call that is `Unbound` again and again escapes the soak's limit on waits. Each repeat starts its clock anew.
+- The soak plants two bugs against later bytes. None was found for "the last sum wins", or for an answer before the write is chosen.
+- `a_lost_quorum_leaves_no_call_waiting_and_nothing_behind` is new and expected to fail. It stops at its first failing seed, so the others go unwatched.
