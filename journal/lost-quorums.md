@@ -12,7 +12,7 @@ A case has up to 24 coflows with flows: plain, with two copies, independent and 
 |---|---|---|
 | Deny a coflow, and admit its ID again | 434 | 0 |
 | Give a second verdict | 160 | 0 |
-| Delete a flow's last copy | 153 | 0 |
+| Delete a flow's last copy | 153 | 0 in one run, and 1 in a later one |
 | Wait for an operator | 1,246 | 1,270 |
 | Refuse a client's own new ID | 8 | 763 |
 | Coflows that end with no verdict, of 36,368 | 4,755 | 8,766 |
@@ -20,6 +20,8 @@ A case has up to 24 coflows with flows: plain, with two copies, independent and 
 The settled verdict costs the last row, and the date the one before. Neither costs anything within the table of what may fail, which the search asserts. The 24 more waits are [the wiped root's](wiped-root.md).
 On six hosts 0.6.0 denied a coflow in 807 of 2,010 cases, and gave a second verdict in 360. Now none does. Two cases there, 6:1466 and 6:1467, stay unavailable as they did in 0.6.0: five hosts are destroyed, and the sixth has a backup from before a move. Their cause is not traced.
 The column of 0.6.0 is from a draft of the search that judged new IDs at every worker.
+
+That one is 2:38, which 0.6.0 fails too. A complete coflow is rerouted after the backup, one keeper goes back to before it had a mate, and the mate is destroyed. The verdict stands, but the stand-in's copy is deleted. It depends on timing, and its cause is not traced.
 
 ## Rule: only a settled verdict outlasts a lost quorum
 
