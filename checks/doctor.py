@@ -374,6 +374,12 @@ def new_coflow_waited(record: Record) -> None:
     call.tag, call.end = "after a power cut", call.end + 6
 
 
+def new_coflow_refused(record: Record) -> None:
+    answer = {"code": "conflict"}
+    call = Call("submit", 0, tag="a keeper short", http=409, answer=answer)
+    record.calls.append(call)
+
+
 def admitted_though_given_up(record: Record) -> None:
     release = plain(record).tries("release")[0]
     record.calls.append(replace(release, http=404, answer={"code": "not_found"}))
@@ -417,7 +423,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     "one_admission": [second_ticket, both_manifests_accepted, label_changed],
     "never_forgotten": [coflow_forgotten, expired_unreleased],
     "trouble_is_told": [trouble_told_late],
-    "issued_ids_work": [id_issued_twice, new_coflow_waited],
+    "issued_ids_work": [id_issued_twice, new_coflow_waited, new_coflow_refused],
     "failures_have_causes": [
         live_host_blamed,
         busy_host_blamed,

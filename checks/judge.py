@@ -135,6 +135,9 @@ def issued_ids_work(record: Record) -> Findings:
             if call.http != 200 or not done or call.end - call.start > NOTICE_S:
                 took = call.end - call.start
                 yield call, f"{took:.1f} s, with a quorum up: {call.answer}"
+        is_told = call.code == "unavailable" or call.answer.get("state") == "complete"
+        if call.tag == "a keeper short" and not is_told:
+            yield call, f"it neither completed nor said to wait: {call.answer}"
 
 
 def copies_stay_sound(record: Record) -> Findings:

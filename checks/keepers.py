@@ -19,7 +19,10 @@ def small_flow(story: Story, sender: int, receiver: int) -> Json:
 
 
 def power_cut(root: str, faults: Faults, hosts: list[int]) -> None:
-    """Every host dies, and as many as may be down stay so. A coflow with an issued ID must not wait for them."""
+    """Every host dies, and as many as may be down stay so. A coflow with an issued ID must not wait for them.
+
+    Where every host keeps every coflow, docs/guarantees.md lets it wait, but only until they are back.
+    """
     client, start = faults.client, time.time()
     down = hosts[: (keepers_among(len(client.hosts)) - 1) // 2]
     up = [host for host in client.hosts if host not in down]
@@ -31,11 +34,14 @@ def power_cut(root: str, faults: Faults, hosts: list[int]) -> None:
     story.id = issued.answer.get("id", story.id)
     manifest = small_flow(story, up[0], up[-1])
     submit = Call("submit", front, story.id, request=manifest, wait_ms=20_000)
-    client.once(replace(submit, tag=issued.tag))
+    may_wait = bool(down) and keepers_among(len(client.hosts)) == len(client.hosts)
+    client.once(replace(submit, tag="a keeper short" if may_wait else issued.tag))
     faults.outage()
     if down:
         faults.cluster("restart", *down)
     faults.note("down", down, start, "power cut")
+    if may_wait:
+        client.once(replace(submit, tag=issued.tag))
     client.settle(submit)
     client.ask("release", story.id)
 
