@@ -84,6 +84,14 @@ Three scripts are as strict as before, but laxer than the new promise. `append_h
 
 The scripts and `checks` ran on 5ff70d7f. Nobody else has checked these replacements.
 
+## Not yet reviewed
+
+These scripts saved a coflow under a client's own ID after their lone host had lost a disk or accepted a restore. That now gets `conflict`, so those saves use issued IDs. Every assertion stays.
+
+- `wrong/copy_of_one_disk_hides_originals`, for its case `busy_copy_of_one_disk_hides_originals`: the saves on the copies.
+- `wrong/moved_copy_hides_its_original`, and its case `copy_moved_beside_its_original_is_hidden`: the save on the copy.
+- `wrong/one_of_two_moved_disks_ends_wait`: the save on one of the two moved disks.
+
 ## The proof in hosts-that-return.md
 
 **Fewer than a quorum: it holds.** The destroyed and the unsealed are the voters less a quorum, or the destroyed alone. Its test plays 2, 3, 4, 6 and 9 hosts, and not "every such count among 2 to 9".

@@ -16,7 +16,7 @@ with Cluster(1) as c:
     saved = [c.save(0, 0, 100_000) for _ in range(4)]
     c.stop(0), c.start_on("a-copy", "b-copy"), c.restore()
     for _ in range(12 * ("--busy" in sys.argv)):
-        c.save(0, 0, 100_000)
+        c.save(0, 0, 100_000, issued=True)
     if "--control" not in sys.argv:
         c.stop(0), c.start_on("a-copy", "b")
     c.stop(0), c.start_on("a", "b")

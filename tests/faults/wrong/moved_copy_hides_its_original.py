@@ -19,7 +19,7 @@ with Cluster(1) as c:
     subprocess.run(["cp", "-a", "a", "copy"], cwd=c.home(0), check=True)
     for disk in "a", "copy":
         c.start_on(disk), c.restore()
-        flows.append(c.save(0, 0, 100_000))
+        flows.append(c.save(0, 0, 100_000, issued=disk == "copy"))
         c.stop(0)
     if "--control" in sys.argv:
         c.start_on("a", "copy"), time.sleep(2), c.stop(0)

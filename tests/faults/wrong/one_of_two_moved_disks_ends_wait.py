@@ -19,7 +19,7 @@ with Cluster(1) as c:
     c.boot(edit)
     c.save(0, 0, 100_000)
     c.stop(0), c.move("a", "c"), c.move("b", "d"), c.start_on("c")
-    flow = c.save(0, 0, 100_000)
+    flow = c.save(0, 0, 100_000, issued=True)
     c.stop(0)
     if "--control" not in sys.argv:
         c.move("d", "b")
