@@ -3,9 +3,9 @@
 # Mechanism: fault switches
 """After a release and the retention time "the ID answers `expired`, and cannot be used again", whatever the clocks say.
 
-A client releases 132,000 unused IDs that are dated a year ahead. The host's clock is then two days fast while a coflow completes and is
-released, and is put right. When that coflow's date has come, its ID must not be admitted again. The retention time is 3 s.
-With --control the client releases nothing."""
+A client releases 132,000 unused IDs while the host's clock is a year fast, since a right one refuses such dates. The clock is then two days
+fast while a coflow completes and is released, and is put right. When that coflow's date has come, its ID must not be admitted again.
+The retention time is 3 s. With --control the client releases nothing."""
 
 import multiprocessing
 import os
@@ -37,6 +37,7 @@ def release_unused(count, ahead_s):
             answer = b""
             while not answer.rstrip().endswith(b"}"):
                 answer += link.recv(4096)
+            assert b"bad_manifest" not in answer, answer
             count -= b"not_found" in answer
 
 
@@ -58,6 +59,9 @@ with Cluster(1) as c:
         executable=switched,
     )
     os.makedirs(c.home(0) + "/data/faults", exist_ok=True)
+    refusal = c.call(0, "DELETE", "/v1/coflows/" + new_id(365 * DAY))[1]
+    assert refusal["code"] == "bad_manifest", refusal
+    set_clock(365 * DAY)
     with multiprocessing.get_context("fork").Pool(CLIENTS) as pool:
         pool.starmap(release_unused, [(OTHERS // CLIENTS, 365 * DAY)] * CLIENTS)
     await_expiry()
