@@ -128,7 +128,7 @@ STEPS = (
 
 def produce(system, is_synced):
     path = c.file(f"{system}/{new_id()}", DATA)
-    return sync(path) if is_synced else path
+    return absence.keep_cached(sync(path)) if is_synced else path
 
 
 wrong = []

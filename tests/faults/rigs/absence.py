@@ -1,6 +1,7 @@
 """Calls that name a sender which is away, made as the manual says: repeated until they are answered."""
 
 import contextlib
+import mmap
 import os
 import signal
 import threading
@@ -17,6 +18,7 @@ SYSTEMS = "ext4", "xfs", "btrfs", "tmpfs"
 # Past the first second of a call, and past the 1.5 s for which its admission waits.
 AWAY_S = 3
 CALLERS = ThreadPoolExecutor(256)
+MAP_LOCKED, LOCKED = 0x2000, []
 
 
 def persist(c, host, url, body, restarts=False, **options):
@@ -137,6 +139,14 @@ def mounted(c, systems=SYSTEMS):
 def sync(path):
     os.fsync(descriptor := os.open(path, os.O_RDONLY))
     os.close(descriptor)
+    return path
+
+
+def keep_cached(path):
+    """A disk rests only while its files stay cached, and some machines page out with no want of memory."""
+    with open(path, "rb") as file:
+        flags = mmap.MAP_SHARED | MAP_LOCKED
+        LOCKED.append(mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ))
     return path
 
 
