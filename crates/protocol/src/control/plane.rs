@@ -257,9 +257,10 @@ impl Plane {
         self.control.cx.bareness_advice()
     }
 
-    /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.
+    /// Whether it booted from [copies](crate::io::Boot::is_copy), and must again if it stops now: nobody has vouched
+    /// for it, or the records that say what it has lost have yet to be synced.
     pub fn is_copy(&self) -> bool {
-        self.control.cx.is_copy
+        self.control.keeper.needs_copy_mark()
     }
 
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.

@@ -1,8 +1,8 @@
 //! After a lost quorum, only a settled verdict stands, and no ID from before it counts as unused.
 
-use tagflow_protocol::control::membership::Groups;
+use tagflow_protocol::control::membership::{Change, GroupId, Groups, Proposal};
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
-use tagflow_protocol::{HostId, MILLISECOND, SECOND};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::behind::declare;
 use crate::cluster::*;
@@ -138,23 +138,154 @@ fn issued_ids_go_on_though_any_one_keeper_restarts_before_the_submission() {
     }
 }
 
-/// The keepers restart before the worker's links to them have lapsed, so nothing tells it of their new boots.
-pub fn answers_to_ids_issued_after_unseen_restarts() -> [Result<Option<Verdict>, Code>; 2] {
-    let mut cluster = with_worker();
-    wipe_quorum(&mut cluster);
-    issue(&mut cluster, 3);
-    cluster.sleep(SECOND);
-    (0..3).for_each(|host| cluster.boot(host));
-    cluster.sleep(SECOND);
-    [(); 2].map(|()| {
-        let id = issue(&mut cluster, 3);
-        ask(&mut cluster, 3, &[id], open()).remove(0)
-    })
+/// Nothing tells the worker of the keepers' new boots. After a second its links to them have yet to lapse.
+#[test]
+fn the_ids_that_a_host_issues_after_its_keepers_restart_are_admitted() {
+    for (pause, admitted) in [(0, 1..2), (SECOND, 0..2)] {
+        let mut cluster = with_worker();
+        wipe_quorum(&mut cluster);
+        issue(&mut cluster, 3);
+        cluster.sleep(pause + 10 * MILLISECOND);
+        (0..3).for_each(|host| cluster.boot(host));
+        cluster.sleep(pause);
+        for turn in 0..2 {
+            let id = issue(&mut cluster, 3);
+            let answer = ask(&mut cluster, 3, &[id], open()).remove(0);
+            assert!(
+                answer == Ok(None) || !admitted.contains(&turn),
+                "{answer:?}"
+            );
+        }
+    }
 }
 
 #[test]
-fn a_host_whose_issued_id_was_refused_issues_a_good_one_next() {
-    assert_eq!(answers_to_ids_issued_after_unseen_restarts()[1], Ok(None));
+fn a_record_that_has_gone_back_drops_no_batch() {
+    let mut cluster = Cluster::with_groups(1, Groups::few(2));
+    for host in 1..4 {
+        cluster.join(host, false);
+        cluster.boot(host);
+    }
+    cluster.sleep(SECOND);
+    let (id, batch) = (cluster.id(), shuffle(&[1], &[2, 3]));
+    cluster.caller.is_independent = true;
+    cluster.ok(0, id, open());
+    cluster.hung.insert(1);
+    cluster.start(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    let backup = cluster.disks[&0].clone();
+    cluster.hung.clear();
+    cluster.boot(1);
+    cluster.ok(0, id, Call::Seal);
+    assert_eq!(
+        cluster.ok(0, id, Call::Wait).verdict,
+        Some(Verdict::Complete)
+    );
+    let saved = cluster.stored_bytes(2);
+    assert!(saved > 0);
+
+    cluster.files.insert("data-1".into(), None);
+    cluster.disks.insert(0, backup);
+    cluster.copies.push(0);
+    cluster.boot(0);
+    cluster.boot(1);
+    cluster.replace(3);
+    accept(&mut cluster, 0);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(ask(&mut cluster, 0, &[id], Call::Status), [CONFLICT]);
+    assert_eq!(cluster.stored_bytes(2), saved);
+}
+
+#[test]
+fn a_copy_keeps_its_mark_until_its_loss_is_on_its_disk() {
+    for writes in 0..16 {
+        let mut cluster = Cluster::with_groups(1, Groups::few(2));
+        cluster.sleep(SECOND);
+        let backup = cluster.disks[&0].clone();
+        let ids = admit(&mut cluster, 0);
+        cluster.disks.insert(0, backup);
+        cluster.copies.push(0);
+        cluster.writes_left.insert(0, writes);
+        cluster.boot(0);
+        accept(&mut cluster, 0);
+        cluster.copies.retain(|host| cluster.hosts[host].is_copy());
+        cluster.writes_left.clear();
+        cluster.boot(0);
+        accept(&mut cluster, 0);
+        let answers = ask(&mut cluster, 0, &ids, Call::Status);
+        assert_eq!(answers, vec![CONFLICT; ids.len()], "{writes}");
+    }
+}
+
+#[test]
+fn a_wiped_host_is_confirmed_only_behind_the_notes_of_its_loss() {
+    for writes in 0..24 {
+        let mut cluster = Cluster::with_groups(3, Groups::few(2));
+        cluster.sleep(SECOND);
+        isolate(&mut cluster, &[2]);
+        let ids = admit(&mut cluster, 0);
+        (0..2).for_each(|host| cluster.kill(host));
+        cluster.network.cuts.clear();
+        cluster.writes_left.extend([(0, writes), (1, writes)]);
+        (0..2).for_each(|host| cluster.replace(host));
+        accept(&mut cluster, 2);
+        cluster.writes_left.clear();
+        (0..2).for_each(|host| cluster.boot(host));
+        accept(&mut cluster, 2);
+        let answers = ask(&mut cluster, 2, &ids, Call::Status);
+        assert_eq!(answers, vec![CONFLICT; ids.len()], "{writes}");
+    }
+}
+
+#[test]
+fn a_rival_of_a_coflow_that_went_back_and_was_released_gets_a_conflict() {
+    let mut cluster = with_worker();
+    let id = admit(&mut cluster, 0)[0];
+    cluster.sleep(SECOND);
+    wipe_quorum(&mut cluster);
+    cluster.ok(2, id, Call::Release);
+    let rival = whole(shuffle(&[2], &[3]));
+    assert_eq!(ask(&mut cluster, 2, &[id], rival), [CONFLICT]);
+}
+
+/// Each hears of the second epoch, and stops before the root has answered it.
+#[test]
+fn founders_that_restart_before_they_are_confirmed_have_lost_nothing() {
+    let mut cluster = Cluster::with_groups(0, Groups::few(16));
+    cluster.found(12);
+    let root = cluster.hosts[&0]
+        .chain()
+        .voters(GroupId::ROOT)
+        .unwrap()
+        .hosts
+        .clone();
+    let late = Vec::from_iter((0..12).filter(|it| !root.contains(it)));
+    late.iter().for_each(|&host| cluster.kill(host));
+    cluster.sleep(SECOND);
+    let machine = cluster.machine(12);
+    let join = Change::Join {
+        host: 12,
+        machine,
+        stable: false,
+    };
+    cluster.call(
+        root[0],
+        CoflowId([0; 16]),
+        Call::Propose(Proposal::Change(join)),
+    );
+    for &host in &late {
+        cluster.boot(host);
+        while cluster.hosts[&host].chain().epoch() == 1 {
+            cluster.step(cluster.now + SECOND);
+        }
+        assert!(!cluster.hosts[&host].is_confirmed());
+        cluster.kill(host);
+    }
+    late.iter().for_each(|&host| cluster.boot(host));
+    cluster.sleep(10 * SECOND);
+    for _ in 0..16 {
+        admit(&mut cluster, 0);
+    }
 }
 
 #[test]

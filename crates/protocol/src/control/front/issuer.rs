@@ -81,7 +81,6 @@ impl Control {
     }
 
     fn try_issue(&mut self, unissued: Unissued) {
-        self.keeper.forget_unwatched_boots(&self.cx);
         // Asking about the ID as it came spreads this host's IDs over all groups in time.
         self.boots(unissued.id);
         let (prospect, id) = self.draw(unissued.id);

@@ -83,6 +83,8 @@ pub struct Keeper {
     synced_token: u64,
     /// The latest write of a drain, a confirmation or an acceptance.
     settings_token: u64,
+    /// The host's directories must be marked as a copy until this is synced.
+    copy_token: u64,
     /// Its token for the last write before a recall's latest answer.
     recalled_token: u64,
     /// It has heard of a release since that answer. Nothing else waits for a release's sync.
@@ -95,6 +97,7 @@ impl Keeper {
             copies: ByGroup::new(cx.groups()),
             archive: Archive::new(cx.groups()),
             boot: Boot::new(cx, founding),
+            copy_token: if cx.is_copy { u64::MAX } else { 0 },
             ..Self::default()
         };
         let (mut slots, mut batches) = (Vec::new(), StoredBatches::new());

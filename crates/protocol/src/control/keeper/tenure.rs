@@ -195,9 +195,15 @@ impl Keeper {
         self.tenures.insert(group, tenure);
         self.note_tenure(cx, group);
         self.changed.insert(group);
-        if is_voter && voters.hosts.len() == 3 && voters.generation > 0 {
-            // Its bonds need the present boots, and a host that was no mate may have restarted unseen.
-            for &mate in &voters.hosts {
+        if is_voter && voters.generation > 0 {
+            // Its bonds and its issues need the present boots, and a host that was no mate may have restarted unseen.
+            let was_mate =
+                |mate| (old.iter()).any(|it| it.is_voter && it.voters().hosts.contains(mate));
+            for &mate in voters
+                .hosts
+                .iter()
+                .filter(|it| voters.hosts.len() == 3 || !was_mate(*it))
+            {
                 cx.send(mate, Message::WhichBoot(0));
             }
         }

@@ -540,6 +540,8 @@ impl Membership {
             cx.is_provisional = false;
             self.seconders = None;
             cx.confirm();
+            // Until the keeper has noted a loss in each of its groups, this key alone shows it.
+            keeper.on_epoch(cx);
             cx.persist(Key::Unconfirmed, None, Some(keeper.token_for_setting()));
             true
         } else if cx.is_young() && !cx.is_confirmed() {

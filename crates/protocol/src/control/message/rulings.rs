@@ -26,7 +26,6 @@ impl Record {
         permit_owner(caller, &self.tenant, &self.key)?;
         match op {
             Op::Release | Op::Renew => Ok(()),
-            _ if self.released && self.is_restored.is_some() => Err(released()),
             Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
                 Error::new(Code::Conflict, "this ID is in use with another manifest"),
             ),
@@ -42,6 +41,7 @@ impl Record {
                 let message = "this ID is in use with another choice of `independent`";
                 Err(Error::new(Code::Conflict, message))
             }
+            _ if self.released && self.is_restored.is_some() => Err(released()),
             Op::Add(_) if caller.is_independent && self.independent.is_none() => {
                 Err(not_independent())
             }
