@@ -334,10 +334,22 @@ impl Plane {
         self.control.tenant_of(ticket)
     }
 
+    /// Stewards act on their messages only here, so give it all the input that is at hand first.
     pub fn handle_timeout(&mut self, now: Nanos) {
-        if self.next_deadline().is_some_and(|at| at <= now) {
+        self.advance_stewards(now);
+        if self.next_timer().is_some_and(|at| at <= now) {
             self.control(now, Control::handle_timeout);
+            self.advance_stewards(now);
         }
+    }
+
+    pub(crate) fn advance_stewards(&mut self, now: Nanos) {
+        self.control.at(now).advance_stewards(&mut self.port);
+    }
+
+    #[inline]
+    pub(crate) fn has_stirred_stewards(&self) -> bool {
+        !self.control.stirred.is_empty()
     }
 
     /// Perform a discard only once the commands that came with it have been exchanged.
@@ -361,6 +373,11 @@ impl Plane {
     /// When to call [`Plane::handle_timeout`].
     #[inline]
     pub fn next_deadline(&self) -> Option<Nanos> {
+        (self.has_stirred_stewards().then(|| self.now())).or(self.next_timer())
+    }
+
+    #[inline]
+    pub(crate) fn next_timer(&self) -> Option<Nanos> {
         self.control.next_deadline()
     }
 

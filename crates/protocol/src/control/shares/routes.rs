@@ -75,24 +75,26 @@ impl Plans {
     /// Those among the first `len` entries of the log.
     pub fn of(log: &Log, len: u32) -> Result<Self, Error> {
         let mut this = Self::default();
-        for (at, position) in log
-            .reroutes()
-            .into_iter()
-            .filter(|&at| at < len)
-            .enumerate()
-        {
-            let reroute = log.get(position).unpack_reroute().ok_or_else(undecodable)?;
-            match reroute.moves().any(|one| one.flow.is_none()) {
-                true => this.general.push(at),
-                false => this.named.extend(
-                    reroute
-                        .moves()
-                        .filter_map(|one| Some((one.flow?.batch, at))),
-                ),
-            }
-            this.all.push(Plan::new(position, reroute));
+        for position in log.reroutes().into_iter().filter(|&at| at < len) {
+            this.push(log, position)?;
         }
         Ok(this)
+    }
+
+    /// Adds the log's next reroute, which is at this position.
+    pub fn push(&mut self, log: &Log, position: u32) -> Result<(), Error> {
+        let reroute = log.get(position).unpack_reroute().ok_or_else(undecodable)?;
+        let at = self.all.len();
+        match reroute.moves().any(|one| one.flow.is_none()) {
+            true => self.general.push(at),
+            false => (self.named).extend(
+                reroute
+                    .moves()
+                    .filter_map(|one| Some((one.flow?.batch, at))),
+            ),
+        }
+        self.all.push(Plan::new(position, reroute));
+        Ok(())
     }
 
     pub fn len(&self) -> usize {

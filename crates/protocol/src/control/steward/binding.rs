@@ -3,8 +3,8 @@
 //! call's. `journal/bound-sources.md` has the reasons.
 
 use super::Steward;
-use super::calls::Held;
-use crate::control::context::Context;
+use super::held::Held;
+use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Ask, ToMember};
 use crate::control::record::Record;
 use crate::request::{Trouble, Troubles};
@@ -16,7 +16,7 @@ const MOST_LAG_MS: i32 = 25;
 /// What a held call needs of the sources that it names.
 pub struct Awaited {
     /// Its entry's position in the log.
-    call: u32,
+    pub call: u32,
     /// When it is answered though they are unbound. `None` if it asks for no sums.
     pub until: Option<Nanos>,
     /// That is brought forward by trouble other than this.
@@ -46,6 +46,7 @@ impl Steward {
         let (log, unbound) = (&self.term.log, self.unbound.get_or_insert_default());
         unbound.read_up_to(log, record.tip.len);
         let calls = Vec::from_iter(unbound.awaited(awaited.call));
+        cx.count_looks(calls.len() as u64);
         if let Some(crew) = self.crew.as_mut().filter(|_| awaited.until.is_some()) {
             for calls in calls.chunk_by(|a, b| a.0 == b.0) {
                 // A stand-in logs its sums unasked.

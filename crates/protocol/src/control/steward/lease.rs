@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 
 use super::Steward;
-use super::calls::Hold;
 use super::crew::Crew;
+use super::held::{Held, Hold, Need};
 use super::holds::Review;
 use super::roll_call::{Claims, RollCall, has_hold, is_gone, may_serve_reads, time_for_unasked};
 use super::term::Term;
@@ -190,6 +190,15 @@ impl Steward {
         self.end_if_abandoned(cx);
     }
 
+    /// This call's answer is about to be sent.
+    pub(super) fn note_answer(&mut self, cx: &Context, held: &Held) {
+        let is_owners = held.renews || matches!(held.hold, Hold::Admission { .. });
+        if is_owners && held.from != cx.host() && self.lease_length(cx).is_some() {
+            let position = cx.link().position(held.from);
+            (self.lease.callers).edit(|all| all.insert(held.from, position));
+        }
+    }
+
     fn lease_length(&self, cx: &Context) -> Option<Nanos> {
         let record = self.term.value.as_ref()?;
         Some(length_of(cx, record, record.lease_ms()?))
@@ -203,13 +212,7 @@ impl Steward {
         };
         let length = length_of(cx, record, ms);
         let releases = record.lapse_releases();
-        for held in self.held.iter().filter(|held| held.from != cx.host()) {
-            if held.renews || matches!(held.hold, Hold::Admission { .. }) {
-                let position = cx.link().position(held.from);
-                (self.lease.callers).edit(|all| all.insert(held.from, position));
-            }
-        }
-        let is_renewed = self.held.iter().any(|it| it.renews);
+        let is_renewed = self.held.have(Need::Renewal);
         // A term that takes over gathers its crew once its first write is chosen.
         let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(length);
         let is_found = |crew: &&Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();

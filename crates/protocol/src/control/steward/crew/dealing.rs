@@ -122,8 +122,7 @@ impl Crew {
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
-        self.members
-            .reserve_exact(parts.len().saturating_sub(self.members.len()));
+        self.members.reserve(parts.len());
         // A host joins an independent coflow with no part, so that it takes or refuses each batch on its own.
         for &host in parts.keys() {
             let Some(batches) = &self.batches else { break };
@@ -150,7 +149,7 @@ impl Crew {
             if let Some(batches) = &mut self.batches {
                 batches.set_refusal(host, batches.refusal(host).cloned());
             }
-            let (member, parts) = (&mut self.members[at], vec![part]);
+            let (mut member, parts) = (self.members.edit(at), vec![part]);
             if member.checked >= member.shared {
                 member.checked = position;
             }
@@ -201,7 +200,7 @@ impl Crew {
                     Sending::First
                 };
                 if let Some(at) = self.find(host).filter(|_| unawaited.contains(&host)) {
-                    self.members[at].awaited_since = cx.now();
+                    self.members.edit(at).awaited_since = cx.now();
                 }
                 self.join(cx, record, Phase::Admitted, sending, host, hand);
             }
@@ -364,11 +363,11 @@ impl Crew {
         let again = sending == Sending::Again;
         // A member that takes a share for an earlier boot's, key and all, doubts what readers have seen.
         let confirmed = phase == Phase::Admitted && (again || cx.greetings.has_answered(host));
-        let at = self.members.partition_point(|member| member.host < host);
-        if !self.has(host) {
+        self.has_shared_again |= self.has(host);
+        let at = self.find(host).unwrap_or_else(|| {
             cx.rewatch(None, Some(host), Watch::Loose);
-            self.members.insert(at, MemberView::default());
-        }
+            self.members.add(host)
+        });
         self.rounds.edit(|all| all.remove(&host));
         self.forget_reopenings_of(host);
         if let Some(batches) = &mut self.batches {
@@ -376,7 +375,7 @@ impl Crew {
         }
         self.stir(host);
         self.compare_again();
-        let member = &mut self.members[at];
+        let mut member = self.members.edit(at);
         member.rouse(cx);
         let received = member.receives;
         *member = MemberView {

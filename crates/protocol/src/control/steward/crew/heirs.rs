@@ -185,7 +185,9 @@ impl Crew {
                 },
             );
             if let Some(at) = self.find(heir) {
-                self.members[at].order(cx, ticket, Order::Fates(fates.into()));
+                self.members
+                    .edit(at)
+                    .order(cx, ticket, Order::Fates(fates.into()));
             }
         }
     }
@@ -238,12 +240,12 @@ impl Crew {
             owed: Vec::from_iter((!was_owed).then_some(batch)),
             ..Fates::default()
         };
-        for former in self
-            .members
-            .iter_mut()
-            .filter(|it| succession.formers.contains(&it.host))
-        {
-            former.order(cx, ticket, Order::Fates(fates.clone().into()));
+        let mut formers = succession.formers.clone();
+        formers.sort_unstable();
+        for former in formers {
+            if let Some(mut former) = self.members.edit_host(former) {
+                former.order(cx, ticket, Order::Fates(fates.clone().into()));
+            }
         }
     }
 

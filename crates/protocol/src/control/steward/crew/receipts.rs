@@ -208,13 +208,16 @@ impl Crew {
         let firsts = (receipts.firsts).edit(|all| all.split_off(all.len().saturating_sub(room)));
         room -= firsts.len();
         page.extend((!firsts.is_empty()).then_some(Receipt::Firsts(firsts)));
-        for member in &mut self.members {
-            let rows = member.unwritten_rows();
-            if rows > 0 && room >= HEAD_ROWS {
-                member.write_receipt(&mut page, room - HEAD_ROWS);
-                room = room.saturating_sub(rows);
-            }
-        }
+        self.members.edit_each(
+            |it| it.unwritten_rows() > 0,
+            |member| {
+                let rows = member.unwritten_rows();
+                if room >= HEAD_ROWS {
+                    member.write_receipt(&mut page, room - HEAD_ROWS);
+                    room = room.saturating_sub(rows);
+                }
+            },
+        );
         receipts.next = Some((now + 1, 0));
         receipts.written_below = position + u32::from(!page.is_empty());
         Some(page).filter(|page| !page.is_empty())
@@ -223,14 +226,14 @@ impl Crew {
     /// For the write of a host's readings.
     pub fn take_back_receipt(&mut self, host: HostId) -> Option<Receipt> {
         let at = self.find(host)?;
-        self.members[at].hear_from();
-        self.members[at].take_back_receipt()
+        self.members.edit(at).hear_from();
+        self.members.edit(at).take_back_receipt()
     }
 
     /// Finds the receivers that earlier terms have written of.
     pub(super) fn find_receipts(&mut self, written: Written) {
         for (host, (_, receipt)) in written.receivers {
-            if let Some(member) = self.find(host).map(|at| &mut self.members[at]) {
+            if let Some(mut member) = self.members.edit_host(host) {
                 member.told.get_or_insert_default().receipt = receipt;
                 member.speaker = Speaker::Unheard;
             }
@@ -244,14 +247,14 @@ impl Crew {
                 && it.receipt().is_some()
                 && cx.link().is_suspect(it.host)
         };
-        if !self.members.iter().any(is_due) {
+        if !self.members.doubted(cx).any(is_due) {
             return;
         }
         // A busy log always has entries that are yet to be chosen, and a verdict would follow them.
         let mut written = Written::of(log, log.len());
-        for member in self.members.iter_mut().filter(|it| is_due(it)) {
+        self.members.edit_each(is_due, |member| {
             let Some((summands, Some(finish))) = written.receivers.remove(&member.host) else {
-                continue;
+                return;
             };
             member.told = Some(Box::new(Told {
                 written: summands.len(),
@@ -262,7 +265,7 @@ impl Crew {
             (member.revised, member.speaker) = (finish.revised, Speaker::Receipt);
             let (flows, bytes) = (finish.flows.into(), finish.bytes);
             member.progress = Saved { flows, bytes };
-        }
+        });
         self.compare_again();
     }
 }

@@ -52,7 +52,8 @@ impl Crew {
                 .is_done()
                 .then_some((member.host, (member.departure?, Some(member.busy_serial)))),
         };
-        let mut departures = BTreeMap::from_iter(self.members.iter().filter_map(departure));
+        let leaving = self.members.marked(super::super::Mark::Leaving);
+        let mut departures = BTreeMap::from_iter(leaving.filter_map(departure));
         let leavers = &mut self.holders_mut().leavers;
         leavers.retain(|host, it| departures.get(host) == Some(&(it.number, it.work)));
         departures.retain(|host, _| !leavers.contains_key(host));

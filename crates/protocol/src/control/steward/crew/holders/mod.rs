@@ -343,13 +343,11 @@ impl Crew {
         let is_complete = record.verdict == Some(Verdict::Complete);
         if is_complete && self.has_leaver {
             // A mere sender is otherwise never told, and would not know that it can go.
-            for member in self
-                .members
-                .iter_mut()
-                .filter(|it| it.departure.is_some() && !it.knows_verdict)
-            {
-                member.tell_verdict(cx, record);
-            }
+            self.members.edit_marked(super::Mark::Leaving, |member| {
+                if !member.knows_verdict {
+                    member.tell_verdict(cx, record);
+                }
+            });
         }
         let has_leaver = self.has_leaver && (is_complete || record.hands_over());
         if self.holders.is_none()
@@ -600,7 +598,7 @@ impl Crew {
     ) -> u32 {
         match self.find(host).filter(|_| ticket == self.ticket()) {
             Some(at) => {
-                self.members[at].order(cx, ticket, order);
+                self.members.edit(at).order(cx, ticket, order);
                 self.members[at].serial
             }
             None => self.holders_mut().order(cx, host, ticket, order),
