@@ -67,6 +67,16 @@ const DROPPED: u64 = 8 << 32;
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
 
+/// A reading of the logical clock in milliseconds, wrapping, as every control datagram carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Date {
+    /// The reading at which its era began.
+    #[n(0)]
+    pub era: u32,
+    #[n(1)]
+    pub ms: u32,
+}
+
 /// A batch, a reroute, or a page of sums or notes, as it is stored and sent: encoded and compressed.
 /// Batches and reroutes are [positional], and pages are [tagged](codec).
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -83,7 +93,7 @@ pub struct Entry {
     pub task: Option<u32>,
     /// The logical clock's reading when a steward took its call.
     #[n(4)]
-    pub date: Option<u32>,
+    pub date: Option<Date>,
     /// Set if its call got no success before the log had its sources' sums. Releases before 0.7.0 gave no such promise.
     #[n(5)]
     pub is_binding: Option<bool>,
@@ -136,7 +146,7 @@ impl Entry {
     }
 
     /// A batch or a reroute, as a steward takes it at this reading of the logical clock.
-    pub fn taken_at(self, date: u32) -> Self {
+    pub fn taken_at(self, date: Date) -> Self {
         Self {
             date: Some(date),
             is_binding: Some(true),

@@ -8,10 +8,7 @@ use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Ask, ToMember};
 use crate::control::record::Record;
 use crate::request::{Trouble, Troubles};
-use crate::{HostId, MILLISECOND, Nanos, Ticket};
-
-/// A reading of the logical clock that is further behind an earlier one says nothing of the time between them.
-const MOST_LAG_MS: i32 = 25;
+use crate::{HostId, Nanos, Ticket};
 
 /// What a held call needs of the sources that it names.
 pub struct Awaited {
@@ -113,7 +110,6 @@ impl Steward {
             return Some(cx.now() - self.taken[at].1);
         }
         let log = Some(&self.term.log).filter(|log| call < log.len())?;
-        let ms = cx.clock_reading().wrapping_sub(log.get(call).date?) as i32;
-        (ms >= -MOST_LAG_MS).then(|| ms.max(0) as Nanos * MILLISECOND)
+        cx.age_of(log.get(call).date?)
     }
 }
