@@ -323,7 +323,9 @@ fn a_steward_that_sleeps_through_the_loss_gives_no_second_verdict() {
         let first = cluster.start(3, id, Call::Seal);
         cluster.sleep(SECOND);
         if unheard.is_empty() {
-            assert!(matches!(cluster.finish(first), Response::Error(_)));
+            let answer = cluster.finish(first);
+            let is_conflict = matches!(&answer, Response::Error(it) if it.code == Code::Conflict);
+            assert!(is_conflict, "{answer:?}");
         }
         cluster.kill(3);
         cluster.network.cuts.clear();

@@ -428,7 +428,14 @@ impl Chaos<'_> {
             }
             Response::Error(error) if matches!(error.code, Code::NotFound | Code::Expired) => true,
             // Its ID is unused, and over a day ahead of the keepers' clocks.
-            Response::Error(error) if error.code == Code::BadManifest && self.wild_clocks => true,
+            Response::Error(error)
+                if error.code == Code::BadManifest
+                    && self.wild_clocks
+                    && self.jobs[call.job].ticket.is_none()
+                    && error.message.contains("over a day ahead") =>
+            {
+                true
+            }
             Response::Error(error)
                 if matches!(error.code, Code::Unavailable | Code::Overloaded) =>
             {
@@ -668,10 +675,8 @@ impl Chaos<'_> {
         let limit = |id, call: &Pending| match &self.jobs[call.job] {
             // Work that names a host which has already stopped waits for it as for any silent one.
             job if job.verdict.is_none()
-                && self.names_stopped_host(
-                    job,
-                    matches!(call.ask, Ask::Submit | Ask::Add(_) | Ask::Reroute),
-                ) =>
+                && (self.names_stopped_host(job)
+                    || self.awaits_stopped_sender(call.job, call.ask)) =>
             {
                 LONGEST_WAIT + self.limits.host_timeout
             }

@@ -519,6 +519,12 @@ impl<'a> Chaos<'a> {
         (self.recorder.outages).out_of_reach_ms(millis(now), Some(host), |_, _| true)
     }
 
+    /// Whether the host has been away at some time `since` then, or may be blamed anyway.
+    fn may_be_silent(&self, now: Nanos, host: HostId, since: Nanos) -> bool {
+        (self.recorder.outages).is_felt_within(host, millis(since)..millis(now))
+            || self.away_ms(now, host) >= millis(self.blame_after())
+    }
+
     /// A host may be blamed once it has been away for most of its timeout.
     fn blame_after(&self) -> Nanos {
         self.limits.host_timeout * 3 / 4
