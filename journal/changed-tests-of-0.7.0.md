@@ -69,14 +69,14 @@ Three scripts are as strict as before, but laxer than the new promise. `append_h
 |---|---|---|
 | 1. Random loss | Yes | Passes |
 | 2. The upgrade's excuse | Yes | `checks.local`, `checks.upgrade` and `checks.copies` from 0.6.0 pass. The new forgery is caught, and the old rule misses it. It was run alone, since two records of 20 s were too short for the whole doctor. A coflow's failure is still dated by the first of all its batches with no sum |
-| 3. The wait beside a leaver | **No** | Not tried |
-| 4. `swept` | **No** | Not tried |
+| 3. The wait beside a leaver | Yes | Passes |
+| 4. `swept` | Yes | Passes |
 | 5. A read and a cut | Yes | Both orders pass, and the cut of 35 s |
 | 6. The low segment | Yes | **Both cases are expected to fail.** The old one is back under a fuller name. After the rewrite, a wiped header and a lost journal cost all three flows, since the rewrite puts them in one frame. The review had supposed a frame for each |
 | 7. The dead disk | Yes | Passes |
 | 8. The stale witness | Yes | Passes: the hosts settle, and the flow reads |
 | 9. `persist` | Yes | It makes no script fail. Only the round that restarts the keepers repeats other errors |
-| 10. The writeback at 1.5 s | Yes | **It found wrong bytes,** for a late source whose sender is paused, in all six tries whose ends were read. That case is `brief_pause_sends_older_bytes_of_late_source`, expected to fail. The eleven other cases pass |
+| 10. The writeback at 1.5 s | Yes | **It found wrong bytes,** for a late source whose sender is paused, in all six tries whose ends were read. That case is `brief_pause_sends_older_bytes_of_late_source`, [since mended](lost-pages.md#two-times-that-were-inferred). The eleven other cases pass |
 | 11. Two tests of `writers.rs` | Yes | The deposed steward passes. Its rival manifest now comes at 1 s, since at 2 s the admission is chosen and `conflict` is right. At 2 s a status takes its place. **The wait for a sender is expected to fail:** after 12 s with no quorum the first answer is `unbound`. A second test shows that a repeat succeeds |
 | 12. No sleep after the verdicts | Yes | Passes |
 | 13. The swaps | Yes | Both pass. The declared sum is in `upgrade_hides_swap_from_declared_sum`, whose control completes |
