@@ -100,7 +100,9 @@ impl Receiver {
             common.config.quantum(),
             flow.meta.length - flow.claimed.prefix(),
         );
-        let opens_at = self.window.opens_at(&common.paths, flow.granted, left)?;
+        let skips_pace = common.coflows.is_slight(flow.place.slot)
+            && (self.window).can_skip_pace(now, &common.paths, common.config.cost_of(left));
+        let opens_at = (self.window).opens_at(&common.paths, flow.granted, left, skips_pace)?;
         // A flow's last bytes go with those before them, which saves short flows a round trip.
         let usual = if left <= 2 * quantum { left } else { quantum };
         let narrow = common.paths.narrow_grant(&common.config, flow.offerer());
@@ -160,13 +162,18 @@ impl Receiver {
         common.ask(now, (Side::Receives, to), &flow.place, gap.start, has_more);
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
         let issue = common.paths.issue(now, self.window.granted, length.into());
+        let is_slight = common.coflows.is_slight(flow.place.slot);
         let patience = common.paths.patience(to);
         (self.outstanding).add(&common.config, to, &grant, issue, patience);
         self.settle(now, common, handle);
         if to != common.host {
             self.open_inlet(now, common, handle, length);
-            self.window
-                .book(since, &common.paths, common.config.cost_of(length));
+            self.window.book(
+                since,
+                &common.paths,
+                common.config.cost_of(length),
+                is_slight,
+            );
         }
     }
 

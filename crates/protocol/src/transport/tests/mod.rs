@@ -13,6 +13,7 @@ mod network;
 mod order;
 mod paths;
 mod port;
+mod slight;
 mod starving;
 mod strangers;
 
