@@ -57,7 +57,7 @@ pub fn fault(code: Code, path: &str, cause: impl std::fmt::Display) -> Error {
 
 fn paths_of(source: &Source) -> BTreeSet<String> {
     match source {
-        Source::Extents { extents, .. } => extents.iter().map(|it| it.path.clone()).collect(),
+        Source::Extents { extents, .. } => extents.iter().map(|it| it.path.to_string()).collect(),
         Source::Partitioned { path, index } | Source::Ranges { path, index, .. } => {
             [path.clone(), index.clone()].into()
         }

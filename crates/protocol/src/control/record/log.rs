@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::Value;
 use super::receipt::{Receipt, Reopening};
 use super::sums::SourceSum;
+use super::term_list::TermList;
 use crate::codec::{self, Owned};
 use crate::control::config::MAX_BATCH_BYTES;
 use crate::control::packed::Packed;
@@ -109,7 +110,7 @@ impl Entry {
     }
 
     pub fn pack_sums(number: u32, page: &[SourceSum]) -> Self {
-        Self::of_page(SUMS, number, &page)
+        Self::of_page(SUMS, number, &TermList(page.into()))
     }
 
     pub fn pack_readings(number: u32, page: &[Reading]) -> Self {
@@ -297,7 +298,7 @@ impl Entry {
     pub fn expanded_bytes(&self) -> Option<u64> {
         let batch = self.unpack().map(|batch| batch.expanded_bytes());
         (batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes())))
-            .or_else(|| Some(size_of_val(&self.page::<Vec<SourceSum>>(SUMS)?[..]) as u64))
+            .or_else(|| Some(size_of_val(&self.page::<TermList>(SUMS)?.0[..]) as u64))
     }
 }
 
@@ -384,7 +385,8 @@ impl Log {
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {
-        self.get(self.find(SUMS + u64::from(page))?).page(SUMS)
+        let entry = self.get(self.find(SUMS + u64::from(page))?);
+        Some(entry.page::<TermList>(SUMS)?.0)
     }
 
     pub fn since(&self, len: u32) -> Vec<Entry> {

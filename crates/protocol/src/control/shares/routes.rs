@@ -610,7 +610,7 @@ fn has_repeats<'a>(mut moves: impl Iterator<Item = &'a Move>) -> bool {
 #[test]
 fn a_move_widens_no_users_rights() {
     let plain = || Source::Extents {
-        extents: Vec::new(),
+        extents: Default::default(),
         crc32c: None,
     };
     let of = |user| Source::AsUser {
@@ -640,8 +640,8 @@ fn a_new_reroute_takes_effect_whole_and_with_its_callers_rights() {
         late: false,
         bytes: None,
     };
-    let receivers = [0, 1].map(|host| Receiver { host, bytes: None }).into();
-    let senders = vec![sender];
+    let receivers = (0..2).map(|host| Receiver { host, bytes: None }).collect();
+    let senders = [sender].into();
     let mut batch = Batch {
         groups: vec![Group { senders, receivers }],
     };

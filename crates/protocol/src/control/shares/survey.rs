@@ -228,12 +228,14 @@ fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
 
 #[cfg(test)]
 mod tests {
+    use smallvec::smallvec;
+
     use super::*;
     use crate::manifest::{Group, Receiver, Sender, Source};
 
     fn batch(flows: &[(HostId, HostId, u64)]) -> Batch {
         let group = |&(from, to, bytes): &(HostId, HostId, u64)| Group {
-            senders: vec![Sender {
+            senders: smallvec![Sender {
                 host: from,
                 source: Source::Partitioned {
                     path: String::new(),
@@ -242,7 +244,7 @@ mod tests {
                 late: false,
                 bytes: Some(bytes),
             }],
-            receivers: vec![Receiver {
+            receivers: smallvec![Receiver {
                 host: to,
                 bytes: Some(bytes),
             }],

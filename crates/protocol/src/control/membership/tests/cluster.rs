@@ -7,13 +7,14 @@ use crate::{MILLISECOND, SECOND};
 fn one_flow(host: HostId) -> Batch {
     let (path, index, bytes) = ("data".into(), "index".into(), Some(1));
     let (source, late) = (Source::Partitioned { path, index }, false);
-    let senders = vec![Sender {
+    let senders = [Sender {
         host,
         source,
         late,
         bytes,
-    }];
-    let receivers = vec![Receiver { host, bytes }];
+    }]
+    .into();
+    let receivers = [Receiver { host, bytes }].into();
     Batch {
         groups: vec![Group { senders, receivers }],
     }
