@@ -8,6 +8,7 @@ use crate::control::message::{Brief, Report, Role, Share, ToMember, ToSteward};
 use crate::control::{record, shares};
 use crate::io::Output;
 use crate::request::{Code, Error};
+use crate::step::Step;
 use crate::transport::Port;
 use crate::{CoflowId, FlowKey, HostId, Ticket};
 
@@ -109,6 +110,7 @@ impl Members {
         brief: Brief,
         share: Share,
     ) {
+        Step::Shared.log(brief.id);
         self.name(cx, ticket, brief.id);
         let holds_flows = self
             .members
