@@ -125,7 +125,7 @@ class Run:
         return {
             "machine": machine.number,
             "start_at": self.start_at,
-            "cores": len(os.sched_getaffinity(0)),
+            "cores": os.cpu_count(),
             "sync_seconds": sync,
             "clocks": clocks,
             "samples": samples,
