@@ -40,6 +40,7 @@ def parse() -> argparse.Namespace:
     join = add("join", help="start the senders")
     join.add_argument("token")
     join.add_argument("--gbps", type=float, default=25)
+    join.add_argument("--datagram-bytes", type=int, default=8972)
     run = add("run", help="submit the stages, and print this machine's record")
     check = add("check", help="read back every byte")
     release = add("release", help="release the stages")
@@ -58,7 +59,9 @@ async def act(args: argparse.Namespace, machine: Machine) -> None:
     if args.command == "found":
         return await start(machine.found(args.cluster), args.tagflow)
     if args.command == "join":
-        return await start(machine.join(args.token, args.gbps), args.tagflow)
+        return await start(
+            machine.join(args.token, args.gbps, args.datagram_bytes), args.tagflow
+        )
     run = Run(machine, workload.read(args.workload), args.start_at)
     if args.command == "run":
         record = json.dumps(await run.drive(args.seconds))

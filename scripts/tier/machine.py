@@ -121,7 +121,7 @@ class Machine:
             config.write_text(text.replace("realtime = true", "realtime = false"))
         return stable
 
-    def join(self, token: str, gbps: float) -> list[Daemon]:
+    def join(self, token: str, gbps: float, datagram_bytes: int) -> list[Daemon]:
         """Sets up the senders, and their sources."""
         stable = [place.address for place in self.places if place.is_stable]
         joining = [host for host in self.daemons if host >= len(stable)]
@@ -133,7 +133,7 @@ class Machine:
                 f'key_file = "host.key"\nroots = ["{self.root}"]\n'
                 f'[join]\nseeds = {json.dumps(stable[:3])}\ntoken = "{token}"\n'
                 f'transient = true\naddress = "{self.places[host].address}"\n'
-                f"[link]\ngbps = {gbps}\nrealtime = false\n"
+                f"[link]\ngbps = {gbps}\nrealtime = false\ndatagram_bytes = {datagram_bytes}\n"
             )
         return [self.daemons[host] for host in joining]
 
