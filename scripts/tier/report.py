@@ -60,10 +60,13 @@ class Report:
                 self.arrivals[stage.number] = common_ms(record, arrival)
                 took = 1000 * (call["answered"] - arrival)
                 self.times[stage.number, "Answered"][stage.senders[0]] = took
+        self.unheard = len(self.stages) - len(self.calls)
+        self.stages = [it for it in self.stages if it.number in self.calls]
         for record in self.records.values():
             for number, host, step, micros in record["steps"]:
-                at = common_ms(record, record["start_at"] + micros / 1e6)
-                self.times[number, step][host] = at - self.arrivals[number]
+                if number in self.calls:
+                    at = common_ms(record, record["start_at"] + micros / 1e6)
+                    self.times[number, step][host] = at - self.arrivals[number]
         all_ = self.records.values()
         self.trip_ms: float = 1000 * statistics.median(
             it["clocks"][0][2] for it in all_
@@ -144,6 +147,7 @@ class Report:
         flows = sum(len(it.senders) * len(it.receivers) for it in self.stages)
         gigabytes = sum(sum(it.totals) for it in self.stages) / 1e9
         print(f"{flows:,} flows and {gigabytes:.1f} GB: {dict(outcomes)}")
+        print(f"{self.unheard} more stages were led by machines that gave no record")
         print(f"Refusals: {refusals.most_common(3)}")
         print(
             f"A round trip takes {self.trip_ms:.2f} ms, and a sync {self.sync_ms:.2f}"
@@ -162,7 +166,9 @@ class Report:
         rows: list[list[object]] = []
         for name, is_stable in (("Receivers", True), ("Senders", False)):
             machines = {it.machine for it in self.places if it.is_stable == is_stable}
-            shares = [self.use(machine, until_ms) for machine in machines]
+            shares = [
+                self.use(machine, until_ms) for machine in machines & set(self.records)
+            ]
             rows.append([name, *map(statistics.mean, zip(*shares))])
             rows.append(["The busiest", *min(shares, key=lambda it: it[3])])
         table((f"Machines, to {until_ms:,.0f} ms", *uses), rows)

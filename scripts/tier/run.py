@@ -170,7 +170,8 @@ class Run:
                     for row, at in enumerate(rows)
                 )
                 if got != wanted:
-                    raise SystemExit(f"stage {stage.number}: wrong bytes at {receiver}")
+                    status = await self.machine.daemons[receiver].get(self.url(stage))
+                    raise RuntimeError(f"{receiver} lacks the right bytes of {status}")
                 checked += len(got) - FRAME.size * len(rows)
         print(f"{checked} bytes are right")
 
