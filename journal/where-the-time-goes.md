@@ -79,17 +79,17 @@ not shown to be right.**
 
 ## What the figures say
 
-1. **Between *opened* and *saved* goes half of a small stage, and over 80% of the others.** Meanwhile the links are a tenth used and the
+1. **Between *opened* and *saved* goes half of a small stage, and four fifths or more of the others.** Meanwhile the links are a tenth used and the
    cores over half idle. So hosts wait for each other. It is not the round trip: with a steady 2 ms and these rates, the simulator runs 1,000 by 40
-   in 1.2 times its ideal, 30 by 10 in 36 ms, and 3 by 2 in 11 ms. It is late hosts. In the wide stage 5% of the grants lapsed and 10% were returned, and 6% of the bytes
+   in 1.2 times its ideal, 30 by 10 in 36 ms, and 3 by 2 in 11 ms. The suspect is late hosts. In the wide stage 5% of the grants lapsed and 10% were returned, and 6% of the bytes
    were counted as lost, though the links carried all but 0.02%. A receiver's window is about ten such flows, and a late sender holds its part of it.
 2. **A sync takes 3.3 ms under load,** against 0.35 idle, and a small stage waits for two. The stream made 900 syncs for each stage, or one for each 100 kB.
 3. **The tail is slow receivers,** and nothing moves work away from them. It is two fifths of a stage of over 100 senders.
-4. **A first wide stage collapses.** Its steward's greetings to the keepers wait among those to 4,250 members. After 4.6 s all six keepers were asked
+4. **A first wide stage collapses.** Its steward took 5.8 s to reach all members. After 4.6 s all six keepers were asked
    to take over, and two of them admitted it again, seven times in all, each under a new ticket. Receivers saved 37.6 GB for 8.1. Hosts counted 1.66 million
    handshakes, which is the least for 810,000 pairs. Then one machine, with over half its time stolen, needed another minute for its last
    8,000 flows. Its kernel dropped a fifth of the datagrams that reached it, and its tunnel 240,000 that it sent.
-5. **The control plane is a small part** of a stage with sessions: a third of a small one, mostly in hops and the keepers' sync, and under 5% of one with over 100 senders.
+5. **The control plane** is nearly half of a small stage, mostly in hops and the keepers' sync, and under 5% of one with over 100 senders.
    But a steward with no sessions took 2.2 s to reach 4,050 senders.
 
 So on noisy machines the order of work is: credit that late hosts cannot hold up, spare receivers, and a first stage's sessions and
