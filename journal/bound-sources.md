@@ -53,7 +53,7 @@ With none, no reader did in 1,000 seeds. A tester with real daemons still found 
 
 ## What it costs
 
-A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host.
+A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host for 100 ms, so a burst of over 640 that name a dead sender can still get some refused.
 
 Control bytes on the worst link, simulated, with callers that do not wait for their verdicts. The old simulator never summed a quiet source, so it understates 0.6.0.
 
