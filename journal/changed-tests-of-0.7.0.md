@@ -109,7 +109,7 @@ These came after the review above.
 
 | Test | Cause | What changed |
 |---|---|---|
-| A tenant's share of a rack's link | **Not traced, and probably a regression.** With pieces from its own hosts, one of its five seeds takes 2,524 ms against a limit of 2,500. Over 110 seeds, 0.6.0's worst is 2,256, and four now pass that, up to 2,691. The medians agree | That one limit of that one shape is now a known issue, and is expected to fail. The seeds and other limits stay. Its other four runs must keep the limit, and the fifth 2,750 |
+| A tenant's share of a rack's link | With pieces from its own hosts, one of its five seeds took 2,524 ms against a limit of 2,500, through [a fault in the rack's limit](shallow-racks.md#one-round-was-taken-for-proof) | The fault is mended. The seeds and limits stay |
 | `id_of_fast_clocks_is_admitted_again` | Its set-up released IDs from a year ahead, which a right clock now refuses | It checks that refusal, and releases them under a fast clock. Its assertion stays |
 | `missed_call_fails_sound_file` | Once, two synced files on XFS were refused after a kill, as they are when their disk serves a read. The machine pages out cold memory unasked, which is the likely reader, but that was not shown. Six further runs passed | It and two like it lock those files in memory. Their assertions stay |
 | `late_disk_leaves_stray_that_blocks_drain` | A known issue. It failed 2 of 12 runs side by side, and so it did with 0.6.0 | Nothing |

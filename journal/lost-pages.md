@@ -47,6 +47,8 @@ Both builds had no link-time optimisation, and the three seeds shared four cores
 
 With the last mends, three further seeds failed none of 1,275.
 
+The changes of the next two sections were counted on three more seeds, on three loaded cores. None failed on ext4 or tmpfs. On XFS and Btrfs, 2 of 458 failed before and 3 of 567 after, all on Btrfs. With a reader it was 143 of 471, and 172 of 620.
+
 **The refusal is not gone on a busy disk.** All 120 failures in the last column followed a stop or a kill, and none a pause or a cut. If a sender restarts while any file is read from its disk, its young files that have been written out still fail, as do empty ones (`restart_fails_written_file_on_busy_xfs`).
 [Nothing tells those](#why-the-refusal-stays) from a failed overwrite. `final` and `crc32c` avoid it, and our own clients use the first.
 
@@ -55,7 +57,7 @@ With the last mends, three further seeds failed none of 1,275.
 Each proof counts from a time that must not be later than the call. Two such times were guessed, and both guesses sent older bytes.
 
 **A late source's rename.** A sender whose threads had not stopped for 3 s was taken to have seen it, so a pause of 1.5 s hid a failure in five tries of five.
-Now each try notes when it began, and a crowded directory when it was last unchanged. The proofs count from there, with no special case. An awaited source keeps the directory for `syncfs` open, so a pause or a slow round fails no sound file.
+Now each try notes when it began, and a crowded directory when it was last unchanged. The proofs count from there, with no special case. That also ended a route that needed no pause: a late link in a crowded directory, whose target can appear unseen (`linked_late_source_sends_older_bytes`). An awaited source keeps the directory for `syncfs` open, so a pause or a slow round fails no sound file.
 
 **A call's age under a later steward.** It was the difference of two logical clocks, which go back with the wall clocks once no host carries them.
 
