@@ -35,8 +35,9 @@ pub enum Hold {
     Status,
     /// The same, but an operator may go by it to destroy a holder, so all are asked.
     Risks,
-    /// The same for a submission, whose write may wait until then for a verdict to share it, or for so many sums.
-    Admission {
+    /// The same for a submission or a seal, whose write may wait until then for a verdict to share it, or for so
+    /// many sums.
+    Quiet {
         until: Nanos,
         sums: usize,
     },
@@ -95,7 +96,7 @@ pub enum Hold {
 impl Held {
     /// For a term that has `heard` so many sums.
     pub fn can_wait(&self, now: Nanos, heard: usize) -> bool {
-        matches!(self.hold, Hold::Admission { until, sums } if now < until && heard < sums)
+        matches!(self.hold, Hold::Quiet { until, sums } if now < until && heard < sums)
     }
 
     /// In the order of [`Need`].
@@ -114,7 +115,7 @@ impl Held {
     pub fn first_cues(&self) -> Cues {
         let mut cues: Cues = smallvec![(Topic::Write, self.write.into())];
         match self.hold {
-            Hold::Admission { until, .. } => cues.push((Topic::Time, until)),
+            Hold::Quiet { until, .. } => cues.push((Topic::Time, until)),
             Hold::Readings(_) => cues.push((Topic::Turn, 0)),
             _ => {}
         }

@@ -192,7 +192,7 @@ impl Steward {
 
     /// This call's answer is about to be sent.
     pub(super) fn note_answer(&mut self, cx: &Context, held: &Held) {
-        let is_owners = held.renews || matches!(held.hold, Hold::Admission { .. });
+        let is_owners = held.renews || matches!(held.hold, Hold::Quiet { .. });
         if is_owners && held.from != cx.host() && self.lease_length(cx).is_some() {
             let position = cx.link().position(held.from);
             (self.lease.callers).edit(|all| all.insert(held.from, position));

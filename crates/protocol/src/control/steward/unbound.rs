@@ -22,6 +22,8 @@ pub struct Unbound {
     sources: BTreeMap<FlowId, Named>,
     /// How many of them there are, by call and sender.
     counts: BTreeMap<(u32, HostId), u32>,
+    /// The same by call alone.
+    totals: BTreeMap<u32, usize>,
     /// A reroute may repeat a move under another number. It then stands for the earlier call, and so for its sender.
     repeats: BTreeSet<(u32, (u32, HostId))>,
     /// The calls that have ceased to wait for any sender.
@@ -70,6 +72,12 @@ impl Unbound {
             .map(|it| it.1)
             .filter(|it| self.counts.contains_key(it));
         own.map(|it| *it.0).chain(repeated)
+    }
+
+    /// How many sources the call at this position has named.
+    pub fn sources_of(&self, call: Option<u32>) -> usize {
+        call.and_then(|it| self.totals.get(&it).copied())
+            .unwrap_or(0)
     }
 
     /// This sender's in one batch, that no reroute has moved.
@@ -208,11 +216,16 @@ impl Unbound {
         let old = match named {
             Some(named) => {
                 *self.counts.entry((named.call, named.sender)).or_default() += 1;
+                *self.totals.entry(named.call).or_default() += 1;
                 self.sources.insert(first, named)
             }
             None => self.sources.remove(&first),
         };
         if let Some(key) = old.map(|it| (it.call, it.sender)) {
+            match self.totals[&key.0] {
+                1 => self.totals.remove(&key.0),
+                total => self.totals.insert(key.0, total - 1),
+            };
             match self.counts[&key] {
                 1 => self.end_wait(key),
                 count => _ = self.counts.insert(key, count - 1),

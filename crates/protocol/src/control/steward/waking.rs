@@ -77,7 +77,7 @@ impl Steward {
             Hold::Error(_)
             | Hold::Status
             | Hold::Risks
-            | Hold::Admission { .. }
+            | Hold::Quiet { .. }
             | Hold::Inventory(None)
             | Hold::Locate(..)
             | Hold::Confirm
