@@ -133,3 +133,33 @@ fn a_read_just_after_the_verdict_asks_no_other_host() {
     let read = cluster.start(2, id, locate(0, 0));
     assert!(cluster.take_reply(read).is_some());
 }
+
+#[test]
+fn the_sums_of_a_batchs_senders_share_one_write() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    cluster.queued.insert("data-2".into(), SYNC / 2);
+    cluster.sleep(SECOND);
+    let (before, batch) = (cluster.awaited_syncs.len(), shuffle(&[1, 2], &[3]));
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND / 10);
+    assert_eq!(cluster.awaited_syncs.len() - before, 6 + 6);
+}
+
+#[test]
+fn a_seal_whose_client_waits_shares_the_write_of_a_verdict_that_comes_soon() {
+    for (saved_after, writes) in [(10 * MILLISECOND, 1), (100 * MILLISECOND, 2)] {
+        let mut cluster = Cluster::new(6);
+        let (id, batch) = (cluster.id(), shuffle(&[1], &[2]));
+        cluster.ok(0, id, open());
+        (cluster.paces).insert(2, (FLOW_BYTES * SECOND / saved_after, 0));
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.sleep(SYNC);
+        let (before, first, wait_ms) = (cluster.awaited_syncs.len(), Call::Seal.into(), 10_000);
+        let status = cluster.ok(0, id, Call::ThenWait { first, wait_ms });
+        assert_eq!(status.verdict, Some(Verdict::Complete));
+        cluster.sleep(SYNC);
+        assert_eq!(cluster.awaited_syncs.len() - before, 6 * writes);
+    }
+}
