@@ -75,6 +75,8 @@ fn a_verdict_is_settled_within_a_second_however_often_it_is_asked_for() {
         let mut cluster = Cluster::new(3);
         let id = cluster.submit(1, shuffle(&[0, 1], &[2]));
         cluster.ok(1, id, Call::Wait);
+        // The receiver hears the verdict.
+        cluster.sleep(10 * MILLISECOND);
         for _ in 0..calls {
             cluster.ok(1, id, Call::Status);
             cluster.sleep(90 * MILLISECOND);
@@ -118,10 +120,73 @@ fn an_id_that_was_dated_past_the_recovery_is_not_admitted_twice() {
     assert_eq!(ask(&mut cluster, 0, &ids, open()), [Ok(None), Ok(None)]);
     wipe_quorum(&mut cluster);
     assert_eq!(ask(&mut cluster, 2, &ids, open()), [CONFLICT; 2]);
-    cluster.clock_jumps = (0..3).map(|it| (it, 25 * HOUR_MS * 1_000_000)).collect();
-    assert_eq!(ask(&mut cluster, 2, &ids, open()), [CONFLICT; 2]);
-    let next_day = dated(&mut cluster, 25 * HOUR_MS);
-    cluster.ok(2, next_day, open());
+    cluster.sleep(25 * 3_600 * SECOND);
+    for _ in 0..2 {
+        assert_eq!(ask(&mut cluster, 2, &ids, open()), [CONFLICT; 2]);
+        let next_day = cluster.id();
+        cluster.ok(2, next_day, open());
+        power_cut(&mut cluster, 3);
+    }
+}
+
+fn set_clocks(cluster: &mut Cluster, offset_ms: i64) {
+    cluster.clock_jumps = (0..3).map(|it| (it, offset_ms * 1_000_000)).collect();
+}
+
+/// The keepers that found the loss may all have been replaced by then.
+#[test]
+fn an_id_is_not_admitted_twice_once_clocks_that_were_slow_at_the_loss_are_put_right() {
+    for moves in [false, true] {
+        let mut cluster = with_worker();
+        cluster.kill(2);
+        let ids = admit(&mut cluster, 0);
+        set_clocks(&mut cluster, -72 * HOUR_MS);
+        wipe_quorum(&mut cluster);
+        if moves {
+            let change = |host| Change::SetStable {
+                host,
+                stable: host == 3,
+            };
+            for host in (0..4).rev() {
+                cluster.propose(change(host));
+            }
+            await_handovers(&mut cluster);
+        }
+        set_clocks(&mut cluster, 0);
+        (0..4).for_each(|host| cluster.boot(host));
+        assert_eq!(
+            ask(&mut cluster, 3, &ids, open()),
+            vec![CONFLICT; ids.len()]
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn clocks_that_stay_slow_after_a_loss_admit_no_id_twice() {
+    let mut cluster = Cluster::new(3);
+    cluster.kill(2);
+    let id = admit(&mut cluster, 0)[0];
+    set_clocks(&mut cluster, -30 * HOUR_MS);
+    wipe_quorum(&mut cluster);
+    cluster.sleep(7 * 3_600 * SECOND);
+    assert!(
+        ask(&mut cluster, 2, &[id], open())[0].is_err(),
+        "a known issue"
+    );
+}
+
+#[test]
+fn a_clock_that_is_fast_for_a_while_after_a_loss_bars_no_later_id() {
+    let mut cluster = Cluster::new(3);
+    wipe_quorum(&mut cluster);
+    set_clocks(&mut cluster, 1_000 * HOUR_MS);
+    power_cut(&mut cluster, 3);
+    cluster.sleep(10 * SECOND);
+    set_clocks(&mut cluster, 0);
+    power_cut(&mut cluster, 3);
+    cluster.sleep(25 * 3_600 * SECOND);
+    admit(&mut cluster, 0);
 }
 
 #[test]
@@ -305,7 +370,12 @@ fn a_survivor_that_knew_of_the_issue_does_not_admit_the_id_again() {
 /// The steward is paused while the others decide, lose their disks and catch up. Then it writes to some of them.
 #[test]
 fn a_steward_that_sleeps_through_the_loss_gives_no_second_verdict() {
-    for unheard in [&[][..], &[0, 1]] {
+    for (unheard, offset_ms) in [
+        (&[][..], 0),
+        (&[0, 1], 0),
+        (&[], -60_000),
+        (&[0, 1], -60_000),
+    ] {
         let mut cluster = with_worker();
         cluster.network.cuts.extend([(3, 2), (0, 2), (1, 2)]);
         let id = cluster.id();
@@ -315,6 +385,7 @@ fn a_steward_that_sleeps_through_the_loss_gives_no_second_verdict() {
         (0..2).for_each(|host| cluster.kill(host));
         cluster.sleep(SECOND);
         cluster.network.cuts.clear();
+        set_clocks(&mut cluster, offset_ms);
         wipe_quorum(&mut cluster);
         cluster.hosts.insert(3, asleep);
         for &host in unheard {
@@ -423,4 +494,90 @@ fn losses_that_one_recall_hears_of_at_different_times_are_no_lost_quorum() {
     cluster.network.cuts.clear();
     await_handovers(&mut cluster);
     admit(&mut cluster, 0);
+}
+
+/// Three keepers, a sender and a receiver.
+fn with_two_workers() -> Cluster {
+    let mut cluster = with_worker();
+    cluster.join(4, false);
+    cluster.boot(4);
+    cluster.sleep(SECOND);
+    cluster
+}
+
+#[test]
+fn a_drop_that_a_lost_quorum_never_heard_of_deletes_and_denies_nothing() {
+    let mut cluster = with_two_workers();
+    let (id, batch) = (cluster.id(), shuffle(&[3], &[4]));
+    cluster.caller.is_independent = true;
+    cluster.ok(2, id, open());
+    cluster.ok(2, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    isolate(&mut cluster, &[2]);
+    cluster.start(2, id, Call::Withdraw { number: 0 });
+    cluster.ok(3, id, Call::Seal);
+    assert_eq!(
+        cluster.ok(3, id, Call::Wait).verdict,
+        Some(Verdict::Complete)
+    );
+    (0..3).for_each(|host| cluster.kill(host));
+    cluster.network.cuts.clear();
+    wipe_quorum(&mut cluster);
+    for _ in 0..2 {
+        let read = cluster.call(4, id, locate(0, 0));
+        assert!(matches!(read, Response::Located(_)), "{read:?}");
+        assert_eq!(cluster.refusal(3, id, locate(0, 0)).host, Some(4));
+        cluster.boot(4);
+        cluster.sleep(10 * SECOND);
+    }
+}
+
+#[test]
+fn a_receiver_that_missed_a_forgotten_verdict_serves_only_what_it_had_served() {
+    let mut cluster = with_two_workers();
+    let (id, batch) = (cluster.id(), shuffle(&[3, 3], &[4]));
+    cluster.ok(2, id, open());
+    cluster.ok(2, id, Call::Add { number: 0, batch });
+    assert!(matches!(
+        cluster.call(4, id, locate(0, 0)),
+        Response::Located(_)
+    ));
+    cluster.sleep(SECOND);
+    wipe_quorum(&mut cluster);
+    assert!(matches!(
+        cluster.call(4, id, locate(0, 0)),
+        Response::Located(_)
+    ));
+    assert_eq!(cluster.refusal(4, id, locate(0, 1)).code, Code::Conflict);
+}
+
+#[test]
+fn a_draft_that_only_the_survivors_accepted_deletes_no_flow_of_the_chosen_one() {
+    let mut lost_drafts = 0;
+    for steps in (0..120).step_by(3) {
+        let mut cluster = with_two_workers();
+        let (id, submit) = (cluster.id(), whole(shuffle(&[3], &[4])));
+        cluster.start(2, id, submit.clone());
+        for _ in 0..steps {
+            cluster.step(cluster.now + SECOND);
+        }
+        isolate(&mut cluster, &[2]);
+        // The receiver hears of no admission.
+        let (second, until) = (cluster.start(0, id, submit), cluster.now + 20 * SECOND);
+        let own = |cluster: &Cluster| cluster.disks[&4].flows.keys().any(|it| it.ticket.host == 0);
+        while !own(&cluster) && cluster.step(until) {}
+        if !own(&cluster) {
+            continue;
+        }
+        lost_drafts += 1;
+        cluster.kill(4);
+        cluster.finish(second);
+        (0..3).for_each(|host| cluster.kill(host));
+        cluster.network.cuts.clear();
+        wipe_quorum(&mut cluster);
+        cluster.boot(4);
+        cluster.sleep(100 * SECOND);
+        assert!(own(&cluster), "{steps}");
+    }
+    assert!(lost_drafts > 0);
 }

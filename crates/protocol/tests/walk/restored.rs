@@ -179,6 +179,8 @@ fn a_second_copy_that_heard_no_verdict_serves_only_what_readers_have_had() {
 fn a_stand_in_that_heard_no_verdict_says_why_it_serves_nothing() {
     let mut w = after(Open, &[]);
     forget(&mut w, &[Reroute]);
-    assert_eq!(read(&mut w, STAND_IN, FIRST), Err(Code::Conflict));
-    assert_eq!(read(&mut w, R, FIRST), Ok(sums_of(0).digest));
+    // The forgotten reroute could as well have replaced the sender, and with it the old receiver's bytes.
+    for host in [STAND_IN, R] {
+        assert_eq!(read(&mut w, host, FIRST), Err(Code::Conflict));
+    }
 }

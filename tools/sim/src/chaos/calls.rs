@@ -312,7 +312,7 @@ impl Chaos<'_> {
             return self.reply_to_stream(world, id, response);
         };
         let job = &self.jobs[call.job];
-        let is_new = job.welcome && job.id == job.id.as_issued();
+        let is_new = job.welcome && job.id.is_issued();
         if self.is_withheld(
             world,
             (call.job as Coflow, job.id, job.ticket),

@@ -51,6 +51,8 @@ pub struct Loss {
     is_isolating: bool,
     /// Those that have lost a quorum.
     groups: BTreeSet<GroupId>,
+    /// The tickets that some host had opened a source for by the loss.
+    tickets: BTreeSet<Ticket>,
     /// When the other faults are healed.
     calm_at: Nanos,
     accept_at: Nanos,
@@ -66,6 +68,12 @@ impl Loss {
 
     pub fn has_restored(&self, host: HostId) -> bool {
         !self.groups.is_empty() && self.victims.contains(&(host, Fate::Restored))
+    }
+
+    pub fn note_ticket(&mut self, ticket: Ticket) {
+        if self.groups.is_empty() {
+            self.tickets.insert(ticket);
+        }
     }
 
     fn concerns(&self, id: CoflowId) -> bool {
@@ -311,7 +319,14 @@ impl Chaos<'_> {
         let withholds = match response {
             Response::Error(error) => error.code == Code::Conflict,
             Response::Status(it) => {
-                it.released && it.verdict.is_none() && ticket.is_none_or(|own| own == it.ticket)
+                // The survivors may have only a draft that lost the race for the ID.
+                let is_old = self
+                    .loss
+                    .as_ref()
+                    .is_some_and(|loss| loss.tickets.contains(&it.ticket));
+                it.released
+                    && it.verdict.is_none()
+                    && (is_old || ticket.is_none_or(|own| own == it.ticket))
             }
             _ => false,
         };

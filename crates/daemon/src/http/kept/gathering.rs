@@ -77,7 +77,7 @@ fn flow_named(path: &str) -> Option<(CoflowId, FlowId)> {
     let id = id
         .parse()
         .ok()
-        .filter(|id: &CoflowId| id.get_version_num() == 7)?;
+        .filter(|id: &CoflowId| matches!(id.get_version_num(), 7 | 8))?;
     Some((
         id,
         FlowId {

@@ -202,6 +202,12 @@ impl Chain {
             .try_for_each(|(group, voters)| self.check_quorum_left(group, voters, hosts))
     }
 
+    /// Whether it and the destroyed are a quorum of some group.
+    pub(super) fn lacks_quorum_without(&self, host: HostId) -> bool {
+        (self.voters_beside(&[host]))
+            .any(|(group, voters)| self.check_quorum_left(group, voters, &[host]).is_err())
+    }
+
     fn voters_beside(&self, hosts: &[HostId]) -> impl Iterator<Item = (GroupId, &[HostId])> {
         let groups = hosts.iter().flat_map(|&host| self.groups_of(host));
         groups.filter_map(|group| Some((group, &self.voters(group)?.hosts[..])))

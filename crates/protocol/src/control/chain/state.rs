@@ -55,6 +55,7 @@ pub struct Chain {
     dropped_tokens: DroppedTokens,
     /// Oldest first.
     pub(super) restores: Vec<Restore>,
+    given_up: Option<u64>,
     /// The last host list of an upgraded cluster, until every group has brought in what was kept under it.
     forebears: Option<Arc<HostList>>,
     index: Index,
@@ -104,6 +105,8 @@ pub struct Snapshot {
     /// [Format 4](format_4) has them among the tokens instead.
     #[n(10)]
     restores: Option<Vec<Restore>>,
+    #[n(11)]
+    given_up: Option<u64>,
 }
 
 impl Chain {
@@ -351,7 +354,12 @@ impl Chain {
             }
             Change::Evict(host) => self.demote(host, Standing::Evicted),
             Change::Leave(host) => self.demote(host, Standing::Left),
-            Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
+            Change::Destroyed(host) => {
+                if self.lacks_quorum_without(host) {
+                    self.given_up = Some(self.restored_ms());
+                }
+                self.demote(host, Standing::Destroyed)
+            }
             Change::Moved { group, voters } => self.record_move(group, voters),
             Change::Nominate { group, hosts } => {
                 let nominees = Arc::make_mut(&mut self.nominees);
@@ -409,6 +417,11 @@ impl Chain {
     }
 
     /// Hosts that have left are dropped before evicted ones, and transient ones before stable ones.
+    /// The date of the last acceptance under which a quorum of some group was declared destroyed.
+    pub fn given_up(&self) -> Option<u64> {
+        self.given_up
+    }
+
     fn demote(&mut self, host: HostId, standing: Standing) {
         self.edit(host, |seat| seat.standing = standing);
         if self.seats.len() - self.active().len() <= MAX_ABSENT {
@@ -468,6 +481,7 @@ impl Chain {
             tokens: self.tokens.clone(),
             dropped_tokens: (!lacks_some).then(|| ids.to_vec()),
             restores: Some(self.restores.clone()),
+            given_up: self.given_up,
             forebears: self.forebears().cloned(),
         }
     }
@@ -541,6 +555,7 @@ impl From<Snapshot> for Chain {
             },
             tokens,
             restores,
+            given_up: snapshot.given_up,
             forebears: snapshot.forebears.map(Arc::new),
             index: Index::default(),
         };

@@ -4,7 +4,7 @@
 //! The voters are told that the ID is new, which no date can show. Nobody else knows it yet, so a
 //! boot that this host has heard of began before any vote on it.
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::Control;
 use crate::control::context::{Clients, Timer};
@@ -19,6 +19,9 @@ const NEWCOMER_MS: u64 = 10_000;
 /// The bytes of an ID between its variant and its mark.
 const RANDOM_BYTES: std::ops::Range<usize> = 9..13;
 
+const VERSION_BYTE: usize = 6;
+const MARKED_VERSION: u8 = 8;
+
 /// How many of a group's voters seem to be down, and how many more have yet to name their boots.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Prospect {
@@ -28,10 +31,29 @@ struct Prospect {
 
 impl CoflowId {
     /// The same ID with the mark of one that a daemon issues: its last three bytes are a hash of the rest.
-    pub fn as_issued(mut self) -> Self {
+    pub fn as_issued(self) -> Self {
+        self.as_issued_after(None)
+    }
+
+    /// The same in a cluster that may have [given a quorum up](crate::control::chain::Chain::given_up). The ID is then
+    /// of version 8, and its hash says in which cluster, so that the quorum refuses it.
+    pub(in crate::control) fn as_issued_after(mut self, given_up: Option<u64>) -> Self {
+        if given_up.is_some() {
+            self.0[VERSION_BYTE] = MARKED_VERSION << 4 | self.0[VERSION_BYTE] & 0xf;
+        }
         let (rest, mark) = self.0.split_at_mut(13);
-        mark.copy_from_slice(&xxh3_64(rest).to_le_bytes()[..3]);
+        mark.copy_from_slice(&xxh3_64_with_seed(rest, given_up.unwrap_or(0)).to_le_bytes()[..3]);
         self
+    }
+
+    /// Whether it claims to be of such a cluster.
+    pub(in crate::control) fn is_marked(self) -> bool {
+        self.0[VERSION_BYTE] >> 4 == MARKED_VERSION
+    }
+
+    /// Whether some daemon seems to have issued it.
+    pub fn is_issued(self) -> bool {
+        self.is_marked() || self == self.as_issued()
     }
 }
 
@@ -62,7 +84,7 @@ impl Control {
                 break;
             }
             self.cx.rng().fill(&mut id.0[RANDOM_BYTES]);
-            id = id.as_issued();
+            id = id.as_issued_after(self.cx.chain().given_up());
             best = std::cmp::min_by_key(best, (self.prospect(id), id), |it| it.0);
         }
         best
@@ -80,7 +102,10 @@ impl Control {
         prospect
     }
 
-    fn try_issue(&mut self, unissued: Unissued) {
+    fn try_issue(&mut self, mut unissued: Unissued) {
+        if let given_up @ Some(_) = self.cx.chain().given_up() {
+            unissued.id = unissued.id.as_issued_after(given_up);
+        }
         // Asking about the ID as it came spreads this host's IDs over all groups in time.
         self.boots(unissued.id);
         let (prospect, id) = self.draw(unissued.id);

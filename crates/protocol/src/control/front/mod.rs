@@ -225,7 +225,7 @@ impl Control {
         if matches!(&response, Response::Status(it) if !it.released)
             && let Some(began) = call.began.filter(|_| call.earns_permit())
         {
-            self.members.note_renewal(&self.cx, call.id, began);
+            self.members.note_renewal(call.id, began);
         }
         match (call.origin, response) {
             (Origin::Client(request), response) => self.cx.reply(request, response),

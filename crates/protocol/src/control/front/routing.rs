@@ -35,7 +35,7 @@ impl Control {
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
         let mut pending = Pending {
-            may_outrun_issue: matches!(op, Op::Submit { .. }) && id == id.as_issued(),
+            may_outrun_issue: matches!(op, Op::Submit { .. }) && id.is_issued(),
             id,
             caller,
             op,

@@ -20,6 +20,7 @@ mod inheritance;
 mod last_page;
 mod last_records;
 mod loss;
+mod loss_date;
 mod memory;
 mod quota;
 mod recall;

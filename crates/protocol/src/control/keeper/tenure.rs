@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 
 use super::copy::Past;
+use super::loss_date::StoredLossDate;
 use super::{Keeper, list_to_inherit};
 use crate::control::chain::{GroupId, Voters};
 use crate::control::context::{Context, Records, Timer};
@@ -35,7 +36,7 @@ pub struct StoredTenure {
     pub loss: Option<u32>,
     /// When the group last [lost a quorum](super::loss). It passes to every later voter.
     #[n(6)]
-    pub lost_ms: Option<u64>,
+    pub lost: Option<StoredLossDate>,
 }
 
 /// A host has one for each group that it votes in, has voted in, or has been asked to take.
@@ -187,7 +188,7 @@ impl Keeper {
             has_copy: false,
             is_partial: false,
             loss: old.as_ref().and_then(|it| it.stored.loss),
-            lost_ms: old.as_ref().and_then(|it| it.stored.lost_ms),
+            lost: old.as_ref().and_then(|it| it.stored.lost),
             next: Slot::default(),
         };
         let tenure = Tenure::new(cx, stored);

@@ -302,7 +302,7 @@ impl Members {
     ) -> Option<Standing> {
         let receives = |it: &&Member| it.incoming.contains_key(&flow) && it.is_seen_by(caller);
         let must_borrow = |it: &Member| may_borrow && it.sends_on(cx, flow);
-        let turns_away = |it: &Member| it.turns_away(flow) || self.strands_reader(it, flow);
+        let turns_away = |it: &Member| it.turns_away(flow);
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.needs_permit(cx.now(), caller))

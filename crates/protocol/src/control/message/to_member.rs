@@ -166,15 +166,15 @@ pub struct Brief {
     /// Set if the coflow is independent. The share then has no part of a dropped batch.
     #[cbor(n(16), decode_with = "codec::strict")]
     pub fates: Option<Box<Fates>>,
-    /// The coflow was submitted without its flows.
-    #[n(17)]
-    pub was_open: bool,
     /// The `decision` is only that of saved batches, and the coflow has no verdict.
     #[n(18)]
     pub is_undecided: Option<bool>,
     /// See [`Record::has_gone_back`](crate::control::record::Record::has_gone_back).
     #[n(20)]
     pub has_gone_back: Option<bool>,
+    /// See [`Leases::permit_ms`](crate::control::record::Leases::permit_ms).
+    #[n(19)]
+    pub permit_ms: Option<u64>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.

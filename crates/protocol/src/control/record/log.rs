@@ -315,6 +315,8 @@ pub struct Log {
     reading_bytes: u64,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
+    /// Its record has gone back, so a drop may be one that the lost quorum overruled. Such a batch has no fate.
+    pub doubts_drops: bool,
 }
 
 impl Log {
@@ -345,7 +347,8 @@ impl Log {
     }
 
     pub fn saved_at(&self, batch: u32) -> Option<u32> {
-        self.find(SAVED + u64::from(batch))
+        let is_doubted = self.doubts_drops && self.find(DROPPED + u64::from(batch)).is_some();
+        self.find(SAVED + u64::from(batch)).filter(|_| !is_doubted)
     }
 
     pub fn lost_at(&self, batch: u32) -> Option<u32> {
@@ -353,7 +356,7 @@ impl Log {
     }
 
     pub fn dropped_at(&self, batch: u32) -> Option<u32> {
-        self.find(DROPPED + u64::from(batch))
+        (self.find(DROPPED + u64::from(batch))).filter(|_| !self.doubts_drops)
     }
 
     /// The position of the entry that has this one's kind and number.

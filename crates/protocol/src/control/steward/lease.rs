@@ -71,9 +71,9 @@ impl Lease {
         self.renewed_at = now;
     }
 
-    fn permits_end(&self, cx: &Context, term: &Term) -> Nanos {
-        let ms = term.value.as_ref().map_or(0, |it| it.lease.shortest_ms());
-        self.renewed_at + permit_span(cx.config(), ms)
+    fn permits_end(&self, term: &Term) -> Nanos {
+        let lease = term.value.as_ref().map(|it| it.lease);
+        self.renewed_at + lease.map_or(0, |it| permit_span(it.shortest_ms(), it.permit_ms))
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, term: &Term, peer: HostId) {
@@ -116,7 +116,7 @@ impl Lease {
             (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host)));
         }
         let counts = self.is_closing(length);
-        let reads_until = self.permits_end(cx, term) + length;
+        let reads_until = self.permits_end(term) + length;
         let claims = Claims {
             term,
             crew,
@@ -243,7 +243,7 @@ impl Steward {
         // Its last boot may have served a read that it never told of.
         if (self.crew.as_ref()).is_some_and(|it| may_serve_reads(&self.term, it, host)) {
             let read_at = lease
-                .permits_end(cx, &self.term)
+                .permits_end(&self.term)
                 .min(cx.now().saturating_sub(uptime));
             lease.began = lease.began.max(read_at);
         }

@@ -73,7 +73,7 @@ pub struct Member {
     pub is_relieved: bool,
     /// Its disks may have flows that a restored record does not name.
     may_have_forgotten_flows: bool,
-    remembrance: Remembrance,
+    pub remembrance: Remembrance,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
     /// The number of the last departure that it has read its flows for.

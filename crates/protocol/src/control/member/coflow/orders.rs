@@ -29,7 +29,7 @@ impl Member {
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
-        self.remembrance.was_open = brief.was_open;
+        self.remembrance.was_disowned = false;
         let has_gone_back = brief.has_gone_back == Some(true);
         if has_gone_back {
             brief.decision = self.note_gone_back(cx, all, &share);
