@@ -53,7 +53,7 @@ With none, no reader did in 1,000 seeds. A tester with real daemons still found 
 
 ## What it costs
 
-A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host for 100 ms, so a burst of over 640 that name a dead sender can still get some refused.
+A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host for 400 ms, so a burst of over 256 that name a dead sender can still get some refused for a moment. With 100 ms a flood of batches got no refusal, and its calls took 1.6 s for 0.7.
 
 Control bytes on the worst link, simulated, with callers that do not wait for their verdicts. The old simulator never summed a quiet source, so it understates 0.6.0.
 

@@ -14,8 +14,9 @@ use super::Refusal;
 
 const MOST_CALLS: usize = 128;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
-/// A batch that takes longer is waiting for its senders, which costs its steward nothing.
-const BRIEF_TURN: Duration = Duration::from_millis(100);
+/// A batch that takes longer is waiting for its senders, which costs its steward nothing. It is under
+/// [`LONGEST_WAIT`], so the next in line is not refused. At 100 ms a flood outran it, and none was refused.
+const BRIEF_TURN: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Kind {
