@@ -271,6 +271,10 @@ impl Keeper {
         Some(copy.slot.promised).filter(|ballot| !ballot.is_floor())
     }
 
+    pub fn has_accepted(&self, id: CoflowId) -> bool {
+        (self.copies.get(id)).is_some_and(|copy| copy.slot.accepted.is_some())
+    }
+
     /// What a new term on this host starts from: a round to beat, and the log at hand.
     pub fn known(&self, id: CoflowId) -> (u32, Log) {
         match self.copies.get(id) {

@@ -201,6 +201,11 @@ impl Members {
         self.of(id).filter_map(|member| member.tie.leader()).max()
     }
 
+    /// That of its last share, even if it seems to be over.
+    pub fn term_of(&self, ticket: Ticket) -> Option<Ballot> {
+        self.members.get(&ticket)?.term()
+    }
+
     /// Runs an event on one coflow, then sends the report and sets the timer that it calls for.
     fn with<T>(
         &mut self,
