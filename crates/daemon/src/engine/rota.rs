@@ -111,6 +111,23 @@ impl Rota {
         self.is_overdue(now)
     }
 
+    /// The same for a guest, which may also have put the next work off. Returns whether there is none now.
+    pub fn leave(&mut self, now: Nanos) -> bool {
+        if !self.is_overdue(now) {
+            self.times.work = self.due();
+            self.dismiss_standby(now);
+        }
+        !self.is_overdue(now)
+    }
+
+    /// With nothing to move, and no worker in a turn that may hang, a standby would wake for nothing.
+    fn dismiss_standby(&mut self, now: Nanos) {
+        let all_sleep = self.sleeps.iter().all(Option::is_some);
+        if self.outlook.load == Load::None && all_sleep && self.times.standby > now {
+            self.times.standby = NEVER;
+        }
+    }
+
     /// How long a standby lets pass without the end of a turn, if one is needed.
     fn patience(&self) -> Option<Nanos> {
         match self.outlook.load {
@@ -183,6 +200,7 @@ impl Rota {
             _ => Sleep::StandBy(NEVER),
         };
         self.sleeps[worker] = Some(sleep);
+        self.dismiss_standby(now);
         if worker == 0 {
             self.first_slept_at = now;
         }

@@ -17,6 +17,7 @@ use crate::storage::Storage;
 pub use commit::apply_queued;
 pub use tidy::HOLE_TIDYINGS;
 
+/// The caller then announces what it has posted.
 pub fn run(storage: &Arc<Storage>, job: Job) {
     match job {
         Job::Write(volume, writer, cargo) => write::write(storage, volume, writer, cargo),
@@ -29,5 +30,4 @@ pub fn run(storage: &Arc<Storage>, job: Job) {
         Job::Sweep => tidy::sweep(storage),
         Job::Tidy => tidy::tidy(storage),
     }
-    storage.announce();
 }
