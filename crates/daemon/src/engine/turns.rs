@@ -96,8 +96,10 @@ impl Turns {
     pub fn take(&self, taker: Taker) -> Option<Outcome> {
         let (hub, bell) = (&*self.hub, &self.hub.outside.mailer.bell);
         let any_received = (taker.batch.as_ref()).is_some_and(|it| !it.items.is_empty());
-        let most_unsent = hub.most_unsent.load(Relaxed);
-        let is_backed_up = hub.outside.sockets.is_backed_up(most_unsent);
+        let is_backed_up = hub
+            .outside
+            .sockets
+            .is_backed_up(hub.most_unsent.load(Relaxed));
         let (mut state, now) = (hub.lock(), clock::now());
         let lowered = (self.ration.as_ref()).is_some_and(|it| it.is_spent(now));
         // A timer may give up on a peer whose answer lies in the socket.
@@ -109,9 +111,6 @@ impl Turns {
             .batch
             .and_then(|batch| hub.deliver(now, &mut state, batch));
         let any_news = hub.take_time(now, &mut state);
-        if state.transport.most_unsent() != most_unsent {
-            (hub.most_unsent).store(state.transport.most_unsent(), Relaxed);
-        }
         if is_backed_up {
             state.transport.hold_uplink(now);
         }
@@ -198,6 +197,9 @@ fn dispatch(
 ) -> (Vec<Burst>, Vec<usize>) {
     let mut errands = hub.errands.lock();
     let is_stuck = errands.stuck_at().is_some_and(|at| at <= now);
+    if errands.is_idle() && state.transport.next_burst().is_none() {
+        return Default::default();
+    }
     let is_alone = is_stuck || hub.senders.count() == 0;
     let is_light = errands.is_idle() && !state.transport.has_much_left()[0];
     if own_bytes.is_none() && (is_alone || is_light) {
