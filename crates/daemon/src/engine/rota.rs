@@ -176,7 +176,7 @@ impl Rota {
 
     /// Whether an arrival should wake another worker sooner than wait for the first.
     fn all_listen(&self) -> bool {
-        self.timing.hedges && self.outlook.load == Load::Heavy && !self.is_trickle()
+        super::on("listen") || self.timing.hedges && self.outlook.load == Load::Heavy && !self.is_trickle()
     }
 
     /// When the second worker looks unasked. An alarm goes off on the core that set it, which a

@@ -28,10 +28,21 @@ const LONE_BYTES: u64 = 32 << 10;
 /// Enough for a pass, for the record that it has synced in memory, and for the bursts that follow.
 const GUEST_TURNS: usize = 3;
 
+#[inline(always)]
 pub fn off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TF_OFF").unwrap_or_default());
-    !OFF.is_empty() && OFF.contains(name)
+    on(name)
+}
+
+#[inline(always)]
+pub fn on(name: &str) -> bool {
+    let all = ["api", "store", "sources", "receiver", "late", "open", "listen", "spin", "own", "fat", "a", "b", "c"];
+    static AT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+        use std::os::fd::AsRawFd;
+        let Ok(file) = std::fs::File::open("/dev/shm/engine/switch") else { return Box::leak(Box::new(0u32)) as *mut u32 as usize };
+        unsafe { libc::mmap(std::ptr::null_mut(), 4096, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), 0) as usize }
+    });
+    let bits = unsafe { (*AT as *const u32).read_volatile() };
+    bits != 0 && bits >> all.iter().position(|it| *it == name).unwrap() & 1 == 1
 }
 
 /// What a thread that brings news can do about it.
@@ -136,6 +147,7 @@ impl Turns {
         let owes_turn = bell.muffled(|| {
             drop(fills);
             node.map(|node| node.run(hub, &self.berth, self.ration.as_ref(), lowered));
+            crate::source::help();
         });
         if let Some(courier) = taker.courier {
             own.into_iter()
@@ -217,10 +229,16 @@ fn dispatch(
         return (bursts, Vec::new());
     }
     let mut errands = hub.errands.lock();
+    let (mut own, mut left) = (Vec::new(), own_bytes.filter(|_| on("own")).unwrap_or(0));
     for burst in bursts {
+        if burst.is_short && burst.offset == 0 && cost_of(&burst) <= left && burst.length < 60_000 {
+            left -= cost_of(&burst);
+            own.push(burst);
+            continue;
+        }
         errands.push(now, burst);
     }
-    (Vec::new(), errands.call(now))
+    (own, errands.call(now))
 }
 
 fn take_bursts(now: Nanos, hub: &Hub, state: &mut State, room: u64) -> Vec<Burst> {

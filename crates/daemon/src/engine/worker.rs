@@ -105,6 +105,12 @@ impl Worker {
         );
         match sleep {
             Sleep::Nap(until) => crew::park(Some(until)),
+            Sleep::Listen if self.number == 0 && super::on("spin") => bell.sleep_unless_rung(|| {
+                while clock::now() < now + 150 * MICROSECOND {
+                    if self.ears.listening.peek() { return; }
+                }
+                self.ears.listening.wait(tidy_at)
+            }),
             Sleep::Listen => bell.sleep_unless_rung(|| self.ears.listening.wait(tidy_at)),
             Sleep::StandBy(NEVER) => self.ears.standing_by.wait(tidy_at),
             Sleep::StandBy(until) => self.ears.standing_by.wait(Some(until)),

@@ -48,6 +48,7 @@ impl Tended {
 
     /// Takes the frames that it has for other hosts, and says how it then stands.
     pub fn poll(&mut self, now: Nanos) -> (Vec<(HostId, Vec<u8>)>, Bearings) {
+        if crate::engine::on("fat") { self.bearings = None; }
         let (mut frames, transport) = (Vec::new(), &mut self.transport);
         let bearings = self.bearings.get_or_insert_with(|| {
             while let Some((to, bytes)) = transport.poll_datagram(now) {
