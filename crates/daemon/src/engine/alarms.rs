@@ -82,11 +82,6 @@ impl Ear {
         Ok(Self(epoll))
     }
 
-    pub fn peek(&self) -> bool {
-        let mut events = [MaybeUninit::uninit(); 4];
-        epoll::wait(&self.0, &mut events, Some(&Timespec::default())).is_ok_and(|it| !it.0.is_empty())
-    }
-
     /// Sleeps until an event comes, or until a millisecond after that time.
     pub fn wait(&self, until: Option<Nanos>) {
         let mut events = [MaybeUninit::uninit(); 4];

@@ -105,3 +105,16 @@ pub fn time_until(at: Nanos) -> Timespec {
         tv_nsec: (nanos % SECOND) as _,
     }
 }
+
+#[cfg(test)]
+#[test]
+fn a_muffled_bell_is_silent_only_for_its_own_thread() {
+    let [bell, other] = [(); 2].map(|()| Bell::new().unwrap());
+    assert!(bell.muffled(|| bell.ring()) && !bell.is_rung());
+    assert!(!bell.muffled(|| other.ring()) && other.is_rung());
+    let from_afar = || std::thread::scope(|scope| drop(scope.spawn(|| bell.ring())));
+    assert!(!bell.muffled(from_afar) && bell.is_rung());
+    bell.answer();
+    bell.ring();
+    assert!(bell.is_rung());
+}

@@ -18,7 +18,7 @@ use super::hub::{Hub, State, intake};
 use super::shifts::Shift;
 use super::sizing::{Sizing, Timing};
 use super::stalls::Stall;
-use super::{Guest, QUIET, clock, crew};
+use super::{QUIET, clock, crew};
 use crate::latch::Held;
 use crate::net::Reader;
 
@@ -132,17 +132,17 @@ impl Receiver {
             drop(shifts);
             hub.receivers.wake(called);
             let found_data = !self.reader.batch.items.is_empty();
-            let (mut timer, mailer) = (None, &hub.outside.mailer);
-            if hub.inflow.streams() || look.is_behind || super::off("receiver") {
-                timer = self.attend(now, look);
-            } else if mailer.quietly(|| timer = self.attend(now, look)) {
-                mailer.visit(if hub.inflow.streams() {
-                    Guest::Busy
-                } else {
-                    Guest::Free
-                });
-            }
+            self.save_batch(now, look);
+            let (is_short, mut timer) = (found_data && self.short_batches > 0, None);
             let gathers = self.gathers(look);
+            if !gathers && hub.inflow.has_news() {
+                timer = self.take_turn(hub.lock(), look);
+            } else if gathers
+                && is_short
+                && let Some(state) = hub.try_lock()
+            {
+                self.take_turn(state, look);
+            }
             let now = clock::now();
             if found_data {
                 shrink_at = Some(now + QUIET);
@@ -157,22 +157,6 @@ impl Receiver {
                 Shift::Rest => crew::park(shrink_at),
             }
         }
-    }
-
-    /// Saves the batch, and tells the transport if that is due. Returns its next timer, if the receivers keep that.
-    fn attend(&mut self, now: Nanos, look: Look) -> Option<Nanos> {
-        let is_short = !self.reader.batch.items.is_empty() && self.short_batches > 0;
-        self.save_batch(now, look);
-        let (hub, gathers) = (&self.hub, self.gathers(look));
-        if !gathers && hub.inflow.has_news() {
-            return self.take_turn(hub.lock(), look);
-        } else if gathers
-            && is_short
-            && let Some(state) = hub.try_lock()
-        {
-            self.take_turn(state, look);
-        }
-        None
     }
 
     /// Takes a batch of short coflows' data, or else of bulk.

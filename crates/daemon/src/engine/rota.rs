@@ -176,7 +176,7 @@ impl Rota {
 
     /// Whether an arrival should wake another worker sooner than wait for the first.
     fn all_listen(&self) -> bool {
-        super::on("listen") || self.timing.hedges && self.outlook.load == Load::Heavy && !self.is_trickle()
+        self.timing.hedges && self.outlook.load == Load::Heavy && !self.is_trickle()
     }
 
     /// When the second worker looks unasked. An alarm goes off on the core that set it, which a
@@ -312,6 +312,27 @@ mod tests {
             (rota.hand_over(2_100), rota.times.work)
         });
         assert_eq!(handed, [(false, 9_000), (false, 4_000), (true, 4_000)]);
+    }
+
+    #[test]
+    fn a_guest_moves_the_alarm_either_way_and_does_not_put_the_standby_off() {
+        let mut rota = busy();
+        let left = [4_000, 8_000, 0].map(|at| {
+            rota.outlook.work = Some(at);
+            (rota.leave(2_390), rota.times.work)
+        });
+        assert_eq!(left, [(true, 4_000), (true, 8_000), (false, 8_000)]);
+        assert_eq!(rota.times.standby, 2_000 + PATIENCE);
+    }
+
+    #[test]
+    fn the_standby_is_dismissed_with_the_last_flow_unless_a_turn_may_hang() {
+        let mut rota = busy();
+        rota.update(2_100, Outlook::default());
+        assert!(rota.leave(2_100));
+        assert_eq!(rota.times.standby, 2_000 + PATIENCE);
+        rota.sleep(0, 2_200, true);
+        assert_eq!(rota.times.standby, NEVER);
     }
 
     #[test]

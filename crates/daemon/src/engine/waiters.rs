@@ -126,7 +126,7 @@ impl Waiters {
     /// read, so that a dead disk or mount stops only its own flows. After `timeout` they
     /// fail. Returns when to look again.
     pub fn look(&self, now: Nanos, hub: &Hub, timeout: Nanos) -> Option<Nanos> {
-        if !super::on("fat") && self.shared.is_calm.load(Relaxed) {
+        if self.shared.is_calm.load(Relaxed) {
             return None;
         }
         let mut desk = self.shared.desk.lock();

@@ -11,7 +11,7 @@ use super::alarms::Ears;
 use super::courier::Courier;
 use super::rota::{Load, NEVER, Sleep};
 use super::sizing::Timing;
-use super::turns::{Outcome, Taker, Turns};
+use super::turns::{Hands, Outcome, Turns};
 use super::{QUIET, clock, crew};
 use crate::net::Reader;
 
@@ -39,13 +39,12 @@ impl Worker {
             let began = clock::now();
             let more = self.read(began);
             bell.answer();
-            let taken = turns.take(Taker {
-                worker: Some(self.number),
-                batch: Some(&mut self.reader.batch),
-                courier: Some(&mut self.courier),
-                controlled: last.controlled,
-            });
-            last = taken.expect("any turn may be a worker's");
+            let hands = Hands {
+                worker: self.number,
+                batch: &mut self.reader.batch,
+                courier: &mut self.courier,
+            };
+            last = turns.take(Some(hands), last);
             worked |= last.worked;
             let (mut rota, now) = (hub.rota.lock(), clock::now());
             if more || last.owes_turn || rota.is_overdue(now) || bell.is_rung() {
@@ -105,12 +104,6 @@ impl Worker {
         );
         match sleep {
             Sleep::Nap(until) => crew::park(Some(until)),
-            Sleep::Listen if self.number == 0 && super::on("spin") => bell.sleep_unless_rung(|| {
-                while clock::now() < now + 150 * MICROSECOND {
-                    if self.ears.listening.peek() { return; }
-                }
-                self.ears.listening.wait(tidy_at)
-            }),
             Sleep::Listen => bell.sleep_unless_rung(|| self.ears.listening.wait(tidy_at)),
             Sleep::StandBy(NEVER) => self.ears.standing_by.wait(tidy_at),
             Sleep::StandBy(until) => self.ears.standing_by.wait(Some(until)),

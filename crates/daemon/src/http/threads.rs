@@ -7,11 +7,11 @@
 //! | `read` | One long read. One thread cannot copy to sockets as fast as a disk reads |
 //! | `refused`, raised too | Connections that have just had `overloaded`, in rounds. A call costs several times less among many |
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::future::{pending, poll_fn};
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, mpsc};
-use std::task::{Context, Poll};
+use std::task::Poll;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -24,7 +24,6 @@ use super::connections::{ApiThread, Connection};
 use super::pool::Pool;
 use super::shares::{Client, Group};
 use crate::clock;
-use crate::engine::{Guest, Mailer};
 use crate::priority::{Raised, Ration};
 
 /// The percent of a core that the raised threads may use, and of that one tenant and one process.
@@ -41,15 +40,12 @@ const REST: Duration = Duration::from_millis(50);
 thread_local! {
     /// Only a raised thread has one, and when it is next to be raised again.
     static RAISED: RefCell<Option<(Raised, Option<Nanos>)>> = const { RefCell::new(None) };
-    /// The `api` thread's, if its last step has sent mail and woken nobody.
-    static UNANNOUNCED: Cell<Option<Mailer>> = const { Cell::new(None) };
 }
 
 type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 pub struct Threads {
     pub pool: Pool,
-    mailer: Mailer,
     raised: Handle,
     ordinary: Handle,
     refused: Handle,
@@ -59,24 +55,16 @@ pub struct Threads {
 
 impl Threads {
     /// Starts the `api` and `refused` threads, for the life of the process. The caller's runtime is the ordinary one.
-    pub fn start(realtime: bool, mailer: &Mailer) -> io::Result<Arc<Self>> {
+    pub fn start(realtime: bool) -> io::Result<Arc<Self>> {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .event_interval(STEPS_PER_LOOK)
-            .on_thread_park(|| {
-                announce(if is_raised() && !crate::engine::off("api") {
-                    Guest::Free
-                } else {
-                    Guest::Busy
-                })
-            })
             .build()?;
         let rounds = Builder::new_current_thread()
             .enable_all()
             .on_thread_park(|| thread::sleep(REST))
             .build()?;
         let threads = Self {
-            mailer: mailer.clone(),
             refused: rounds.handle().clone(),
             pool: Pool::new(Handle::current()),
             raised: runtime.handle().clone(),
@@ -92,11 +80,6 @@ impl Threads {
             })?;
         }
         Ok(Arc::new(threads))
-    }
-
-    #[cfg(test)]
-    pub fn alone(realtime: bool) -> Arc<Self> {
-        Self::start(realtime, &Mailer::new().unwrap()).unwrap()
     }
 
     /// Runs short work on the raised thread.
@@ -136,17 +119,11 @@ impl Threads {
         seat: ApiThread,
         poll: impl FnOnce() -> Poll<()>,
     ) -> Poll<Option<ApiThread>> {
-        announce(Guest::Busy);
         let (client, start) = (connection.client(), clock::now());
         if seat == ApiThread::Raised && !self.has_ration(client, seat, start) {
             return Poll::Ready(Some(ApiThread::Ordinary));
         }
-        let mut polled = Poll::Pending;
-        if seat != ApiThread::Raised {
-            polled = poll();
-        } else if self.mailer.quietly(|| polled = poll()) {
-            UNANNOUNCED.set(Some(self.mailer.clone()));
-        }
+        let polled = poll();
         // A token may just have named its tenant.
         let (client, now) = (connection.client(), clock::now());
         if seat == ApiThread::Raised {
@@ -206,26 +183,7 @@ fn own_thread(runtime: Handle) -> io::Result<mpsc::Sender<Serving>> {
 /// Every task that may run on the raised thread goes through this, or through [`Threads::serve`].
 pub async fn rationed<T>(work: impl Future<Output = T>) -> T {
     let mut work = pin!(work);
-    let step = |cx: &mut Context| {
-        announce(Guest::Busy);
-        (work.as_mut().poll(cx), check_ration(clock::now())).0
-    };
-    poll_fn(step).await
-}
-
-/// A call wakes a worker only if this thread has more to do. Otherwise it takes the engine's turn itself.
-fn announce(guest: Guest) {
-    if let Some(mailer) = UNANNOUNCED.take() {
-        mailer.visit(guest);
-        check_ration(clock::now());
-    }
-}
-
-fn is_raised() -> bool {
-    RAISED.with_borrow_mut(|it| {
-        it.as_mut()
-            .is_some_and(|it| it.0.check(clock::now()).is_none())
-    })
+    poll_fn(|cx| (work.as_mut().poll(cx), check_ration(clock::now())).0).await
 }
 
 fn check_ration(now: Nanos) {
@@ -286,7 +244,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_connection_leaves_the_raised_thread_for_bulk_work_and_comes_back() {
-        let threads = Threads::alone(false);
+        let threads = Threads::start(false).unwrap();
         let visit = async |connection: Connection| {
             assert_eq!(seat(), ApiThread::Raised);
             let _long = connection.begin_long();
@@ -305,7 +263,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_refused_connection_is_served_in_rounds_for_a_few_calls() {
-        let threads = Threads::alone(false);
+        let threads = Threads::start(false).unwrap();
         let visit = async |connection: Connection| {
             for is_overloaded in [true, false, false] {
                 connection.note_answer(is_overloaded);
@@ -321,7 +279,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_that_has_spent_its_ration_leaves_the_raised_thread_to_others() {
-        let threads = Threads::alone(false);
+        let threads = Threads::start(false).unwrap();
         let seat_of = async |client| served(&threads, client, async |_| seat()).await;
         let hog = async |_| {
             thread::sleep(Duration::from_nanos(10 * SAVED));
@@ -358,7 +316,7 @@ mod tests {
             let next = tokio::spawn(async move { is_raised(0) });
             (rustix::thread::gettid(), was_raised, next)
         };
-        let threads = Threads::alone(true);
+        let threads = Threads::start(true).unwrap();
         let (thread, was_raised, next) = served(&threads, ("a", 1), spin).await;
         assert!(!next.await.unwrap());
         let start = clock::now();
@@ -370,7 +328,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_socket_that_has_left_the_raised_thread_does_not_need_it() {
-        let threads = Threads::alone(false);
+        let threads = Threads::start(false).unwrap();
         let (ours, mut theirs) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
         let visit = async |connection: Connection| {

@@ -375,7 +375,7 @@ mod tests {
         tenant: &str,
         mib: usize,
     ) -> Duration {
-        let uploads = Uploads::new(Threads::alone(false));
+        let uploads = Uploads::new(Threads::start(false).unwrap());
         let others = (0..count).map(|_| upload(&uploads, "a", their_mib, Some(pause)));
         let timed = async {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -400,7 +400,7 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_short_body_is_taken_on_the_raised_thread() {
-        let uploads = Uploads::new(Threads::alone(false));
+        let uploads = Uploads::new(Threads::start(false).unwrap());
         for (spaces, seat) in [
             (SMALL_BODY_BYTES - 1, ApiThread::Raised),
             (SMALL_BODY_BYTES, ApiThread::Ordinary),
@@ -417,7 +417,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn more_uploads_than_fit_all_finish() {
-        let uploads = Uploads::new(Threads::alone(false));
+        let uploads = Uploads::new(Threads::start(false).unwrap());
         let all = join_all((0..4).map(|_| upload(&uploads, "a", 63, None))).await;
         assert_eq!(all, [Ok(7); 4]);
         assert_eq!(upload(&uploads, "a", 64, None).await, Err(Code::TooLarge));
@@ -425,7 +425,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_parsed_body_is_charged_until_it_is_handed_on() {
-        let uploads = Uploads::new(Threads::alone(false));
+        let uploads = Uploads::new(Threads::start(false).unwrap());
         let admitted = Connections::new(1).admit(None, Origin::process(1, 1));
         let upload = Upload((" ".repeat(MIB - 1) + "7").into(), admitted.unwrap().0);
         let parsed = uploads.json(upload, Code::BadManifest, Ok::<u8, _>).await;

@@ -48,7 +48,7 @@ pub use fileless::{Blob, Pieces};
 pub use links::resolve;
 pub use mounts::follow_mounts;
 pub use opened::{Obstacle, Opened};
-pub use opener::{Opener, help};
+pub use opener::Opener;
 pub use pace::unanswered;
 pub use place::Place;
 pub use present::check_kept;

@@ -48,7 +48,6 @@ impl Tended {
 
     /// Takes the frames that it has for other hosts, and says how it then stands.
     pub fn poll(&mut self, now: Nanos) -> (Vec<(HostId, Vec<u8>)>, Bearings) {
-        if crate::engine::on("fat") { self.bearings = None; }
         let (mut frames, transport) = (Vec::new(), &mut self.transport);
         let bearings = self.bearings.get_or_insert_with(|| {
             while let Some((to, bytes)) = transport.poll_datagram(now) {
@@ -82,5 +81,48 @@ impl DerefMut for Tended {
     fn deref_mut(&mut self) -> &mut Transport {
         self.bearings = None;
         &mut self.transport
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagflow_protocol::io::SourceRef;
+    use tagflow_protocol::transport::{Config, Outgoing, Policy, Profile};
+    use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
+
+    use super::*;
+
+    #[test]
+    fn a_transport_that_was_at_rest_is_polled_after_any_change() {
+        let config = Config::new(Policy::FifoTiers, 125_000_000, 8_972);
+        let mut tended = Tended::new(0, Transport::new(0, config, 1));
+        assert!(!tended.poll(0).1.has_flows);
+        let (micros, host, salt) = (1, 0, 0);
+        let (ticket, flow) = (Ticket { micros, host, salt }, FlowId { batch: 0, index: 0 });
+        let profile = Profile {
+            ticket,
+            basis: Default::default(),
+            tenant: 0,
+            size: None,
+            senders: 1,
+            receivers: 1,
+            mesh: false,
+        };
+        tended.open(0, profile);
+        let (length, stamp) = (1_000, Stamp::Quiet(7));
+        let flow = Outgoing {
+            key: FlowKey { ticket, flow },
+            to: 1,
+            meta: FlowMeta { length, stamp },
+            source: SourceRef { token: 0, part: 0 },
+            receiver_load: None,
+        };
+        tended.send(0, flow);
+        let (offers, bearings) = tended.poll(0);
+        assert!(offers.len() == 1 && bearings.has_flows);
+        let due = tended.next_deadline().expect("the offer may be lost");
+        assert!(tended.poll(due).0.is_empty());
+        tended.handle_timeout(due);
+        assert!(!tended.poll(due).0.is_empty() && tended.next_deadline() > Some(due));
     }
 }

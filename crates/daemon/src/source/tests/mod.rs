@@ -54,7 +54,7 @@ impl Disk {
         fs::write(&key, "private").unwrap();
         let roots = Arc::new(Roots::new(&[root], Private::new(&[&key], &[])).unwrap());
         let (sender, reports) = mpsc::channel();
-        let report = move |reports: super::Reports, _| {
+        let report = move |reports: super::Reports| {
             for report in reports {
                 let _ = sender.send(report);
             }
