@@ -20,6 +20,7 @@ mod boot;
 mod choice;
 mod coflow;
 mod content;
+mod copy_states;
 mod departure;
 mod events;
 mod intake;
@@ -170,12 +171,15 @@ impl Members {
     }
 
     pub fn describe(&self, cx: &Context, id: CoflowId) -> Option<Listed> {
-        let member = self
-            .of(id)
-            .max_by_key(|member| (member.admission.key().is_some(), member.copy_of.is_none()))?;
+        let member = self.of(id).max_by_key(|member| {
+            (
+                member.admission.key().is_some(),
+                member.derived_from.is_none(),
+            )
+        })?;
         let copies = self
             .of(id)
-            .filter(|it| it.copy_of.is_some() && it.ticket != member.ticket);
+            .filter(|it| it.derived_from.is_some() && it.ticket != member.ticket);
         let charges = copies.chain([member]).map(|it| it.room.charge.bytes());
         let unclaimed = self.all.stored.get(&member.ticket).into_iter().flatten();
         let unclaimed = unclaimed.filter(restart::takes_room);

@@ -39,7 +39,7 @@ struct Borrower {
 impl Member {
     fn is_at_hand(&self, flow: FlowId) -> bool {
         !self.incoming.contains_key(&flow)
-            || (self.copy_of(flow).is_some() && !self.content.is_unproven(flow))
+            || (self.copy_of(flow).is_some() && !self.copies.is_unproven(flow))
     }
 
     /// Refuses those who wait for a flow, unless it turns out that some place may have it.
@@ -128,7 +128,7 @@ impl Member {
         );
         // Other places get flows only from a receiver that has had them.
         let is_only_place =
-            self.failure().is_some() && self.copy_of.is_none() && self.content.first_hand;
+            self.failure().is_some() && self.derived_from.is_none() && self.content.first_hand;
         let claims = Vec::from_iter(
             flows
                 .iter()
@@ -139,7 +139,7 @@ impl Member {
             && claims.is_none()
             && flows
                 .iter()
-                .all(|&it| self.other_copies(it).next().is_none());
+                .all(|&it| self.copies.others(it).next().is_none());
         match self.term().filter(|_| !is_known) {
             Some(term) => {
                 let seek = ToSteward::Seek(self.ticket, question, Run::cover(flows), claims);
@@ -169,8 +169,8 @@ impl Member {
                     .map(|flow| (flow, whereabouts)),
             );
         }
-        let unread = self.content.doubts.iter().flat_map(|it| it.doubted());
-        let unread = BTreeSet::from_iter(unread.map(|it| it.0));
+
+        let unread = BTreeSet::from_iter(self.copies.doubted().map(|it| it.0));
         for (flow, cause) in asked {
             if self.is_at_hand(flow) {
                 continue;

@@ -109,7 +109,7 @@ impl Member {
         let Some(joined_at) = self.lease.joined_at.take_if(|_| serves) else {
             return;
         };
-        if self.failure().is_none() && self.copy_of.is_none() && self.content.first_hand {
+        if self.failure().is_none() && self.derived_from.is_none() && self.content.first_hand {
             self.lease.note_renewal(joined_at);
         }
         if self.bars_reads(cx.now()) && !self.incoming.is_empty() {

@@ -41,6 +41,7 @@ pub use self::restored::Completion;
 use self::restored::Remembrance;
 use self::terms::Terms;
 use super::content::Content;
+use super::copy_states::CopyStates;
 use super::ledger::Charge;
 use super::resources::Resources;
 use super::room::Room;
@@ -66,7 +67,7 @@ pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
     /// The coflow's own ticket, if this one names a [copy](crate::control::record::holdings) or a loan.
-    pub copy_of: Option<Box<Ticket>>,
+    pub derived_from: Option<Box<Ticket>>,
     denials: Option<Box<Denials>>,
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
@@ -99,6 +100,7 @@ pub struct Member {
     /// Those that have been, until the verdict. Shorter copies may yet take the place of theirs.
     met: Sparse<Vec<(u32, Receives)>>,
     pub content: Content,
+    copies: CopyStates,
     pub sources: Sources,
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
@@ -144,7 +146,7 @@ impl Member {
         Self {
             id,
             ticket,
-            copy_of: None,
+            derived_from: None,
             loan: None,
             is_relieved: false,
             may_have_forgotten_flows: false,
@@ -167,6 +169,7 @@ impl Member {
             declared: Sparse::default(),
             met: Sparse::default(),
             content: Content::default(),
+            copies: CopyStates::default(),
             sources: Sources::new(ticket),
             room: Room::default(),
             rerouted: None,
@@ -215,7 +218,8 @@ impl Member {
             self.room.saved,
             saved().map(|(_, meta)| meta.length).sum::<u64>()
         );
-        1 + self.incoming.len() + self.sources.audit()
+        let copies = self.copies.audit(|flow| self.copy_of(flow));
+        1 + self.incoming.len() + copies + self.sources.audit()
     }
 
     pub fn failure(&self) -> Option<&Error> {
@@ -351,7 +355,7 @@ impl Member {
             self.fetch_at,
             self.batches.as_ref().and_then(|it| it.repair_at),
             self.sources.deadline(),
-            self.content.deadline(),
+            self.copies.deadline(),
             self.proofs_deadline(),
             self.review_deadline(),
             self.room.deadline(),

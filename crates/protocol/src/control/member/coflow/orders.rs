@@ -25,7 +25,9 @@ impl Member {
         share: Share,
     ) {
         match brief.role {
-            Some(Role::Copy(coflow) | Role::Loan(coflow)) => self.copy_of = Some(Box::new(coflow)),
+            Some(Role::Copy(coflow) | Role::Loan(coflow)) => {
+                self.derived_from = Some(Box::new(coflow))
+            }
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
@@ -178,7 +180,7 @@ impl Member {
         match order {
             Order::Add(share) => {
                 // An independent coflow's excuse is only for the batches that it has handed on.
-                (self.excuse).take_if(|_| self.copy_of.is_none() && self.batches.is_none());
+                (self.excuse).take_if(|_| self.derived_from.is_none() && self.batches.is_none());
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
                 let admitted = match self.takes_no_more(cx) {
                     true => Err(draining(cx)),
@@ -193,7 +195,7 @@ impl Member {
                         self.take_on(cx, all, net, share, (!self.is_decided()).then_some(again));
                         self.settle(cx, all, net);
                         self.fetch_unsaved(cx, doubted);
-                        if self.copy_of.is_some() {
+                        if self.derived_from.is_some() {
                             // Its flows may have come first, and it has no check of sources to report.
                             self.report_sum(cx);
                         }
@@ -350,7 +352,7 @@ impl Member {
                 net.close_and_count(self.ticket);
                 self.sources.close_all(cx, (net, &mut all.tokens));
             }
-            if self.copy_of.is_some() {
+            if self.derived_from.is_some() {
                 self.content.revised = decision.revised;
             } else if self.content.has_fed || !self.content.first_hand {
                 // Its lot may have copies, which are now compared with it.
@@ -383,8 +385,8 @@ impl Member {
             self.take_proofs(read);
         }
         self.settle_former_copies(cx, net);
-        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
-        for flow in Vec::from_iter(aside.copied().chain(all.readers.flows(self.ticket))) {
+        let aside = self.copies.asides().map(|it| it.0);
+        for flow in Vec::from_iter(aside.chain(all.readers.flows(self.ticket))) {
             self.try_spares(cx, all, net, flow);
         }
         self.settle(cx, all, net);

@@ -53,11 +53,11 @@ impl Member {
                 .get_or_insert_default()
                 .terms
                 .insert(flow, (term, true));
-            if self
+            if let Some(copy) = self
                 .copy_of(flow)
-                .is_some_and(|it| !self.fits_reading(flow, it))
+                .filter(|&it| !self.fits_reading(flow, it))
             {
-                self.content.doubts().question(flow);
+                self.copies.question(flow, copy);
             }
         }
     }
@@ -88,7 +88,7 @@ impl Member {
 
     /// Whether it is a receiver of an ordinary coflow that has no verdict.
     pub fn goes_by_readings(&self) -> bool {
-        self.batches.is_none() && self.copy_of.is_none() && !self.is_decided()
+        self.batches.is_none() && self.derived_from.is_none() && !self.is_decided()
     }
 
     /// Such a receiver takes a loan for a reader.

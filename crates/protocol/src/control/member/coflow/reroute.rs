@@ -60,7 +60,7 @@ impl Member {
         let known = |index| self.incoming.contains_key(&FlowId { batch, index });
         (self.rerouted.as_ref()).is_some_and(|rerouted| rerouted.batches.contains(&batch))
             // A copy's lot may have gained flows of the batch since.
-            || (part.incoming().next().is_some_and(known) && (self.copy_of.is_none() || part.incoming().all(known)))
+            || (part.incoming().next().is_some_and(known) && (self.derived_from.is_none() || part.incoming().all(known)))
             || self.sources.has(part)
     }
 
@@ -128,13 +128,12 @@ impl Member {
         for &(index, sender) in &change.barred {
             net.bar(self.key_of(flow(index)), Some(sender));
             (self.rerouted.get_or_insert_default().inherited).insert(flow(index), true);
-            if let Some(doubts) = &mut self.content.doubts
-                && doubts
-                    .claims
-                    .get(&flow(index))
-                    .is_some_and(|claim| claim.1 == sender)
+            if self
+                .copies
+                .claim_on(flow(index))
+                .is_some_and(|it| it.1 == sender)
             {
-                doubts.claims.remove(&flow(index));
+                self.copies.take_claim(flow(index));
             }
         }
         for &first in &change.closing {

@@ -94,7 +94,7 @@ impl Member {
         share: &Share,
     ) -> Option<Decision> {
         let mut named = BTreeSet::new();
-        for part in share.parts.iter().filter(|_| self.copy_of.is_none()) {
+        for part in share.parts.iter().filter(|_| self.derived_from.is_none()) {
             let (batch, leaving) = (part.batch, part.change.iter().flat_map(|it| &it.leaving));
             for index in leaving.flat_map(|it| it.0.indexes()) {
                 named.remove(&FlowId { batch, index });
@@ -156,9 +156,9 @@ impl Member {
             return false;
         }
         let is_saved = self.copy_of(flow).is_some();
-        let is_reading = (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty());
-        let may_be_proved = is_reading || self.review_deadline().is_some();
-        let is_hopeless = !is_saved || (self.content.is_unproven(flow) && !may_be_proved);
+
+        let may_be_proved = self.copies.any_being_read() || self.review_deadline().is_some();
+        let is_hopeless = !is_saved || (self.copies.is_unproven(flow) && !may_be_proved);
         let is_due = self.incoming.contains_key(&flow);
         let gone_back = (self.remembrance.gone_back.as_deref()).filter(|_| !self.is_unclaimed());
         let Some(GoneBack { named, unnamed }) = gone_back else {
