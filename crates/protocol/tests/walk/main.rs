@@ -9,6 +9,7 @@
 mod cluster;
 mod four_steps;
 mod known_issues;
+mod leftovers;
 #[allow(dead_code)]
 #[path = "../control/network.rs"]
 mod network;

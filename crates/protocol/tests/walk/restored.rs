@@ -20,7 +20,7 @@ fn take(w: &mut World, steps: &[Step]) {
     }
 }
 
-fn forget_all_of(w: &mut World, story: impl FnOnce(&mut World)) {
+pub fn forget_all_of(w: &mut World, story: impl FnOnce(&mut World)) {
     let backups = w.c.disks.clone();
     story(w);
     let hosts = Vec::from_iter(w.c.hosts.keys().copied());
@@ -71,7 +71,7 @@ fn read(w: &mut World, host: HostId, flow: FlowId) -> Result<Option<Digest>, Cod
 const FIRST: FlowId = FlowId { batch: 0, index: 0 };
 const SECOND_FLOW: FlowId = FlowId { batch: 0, index: 1 };
 
-fn lose_sources(w: &mut World) {
+pub fn lose_sources(w: &mut World) {
     w.c.files
         .extend([0, S, R].map(|it| (format!("data-{it}"), None)));
 }

@@ -135,10 +135,7 @@ impl Members {
         let mut whole = stored
             .filter(|it| it.whole().is_some())
             .map(|it| it.key.with_copy(0).flow);
-        let mut incoming = self.members.get(&ticket)?.incoming.iter();
-        whole
-            .next()
-            .or_else(|| incoming.find_map(|(&flow, copy)| copy.and(Some(flow))))
+        whole.next().or_else(|| self.members.get(&ticket)?.sample())
     }
 
     pub fn report_all(&mut self, cx: &mut Context, net: &mut Port) {

@@ -24,7 +24,19 @@ impl Members {
         match message {
             ToMember::Join(brief, share) => self.join(cx, net, ticket, *brief, share),
             ToMember::Leave => self.leave(cx, net, ticket),
-            ToMember::Dropped => self.leave_for(cx, net, ticket, &moved_away(cx)),
+            ToMember::Cleared
+                if self
+                    .members
+                    .get(&ticket)
+                    .and_then(|it| it.term())
+                    .is_some_and(|it| it.host == from) =>
+            {
+                self.leave_for(cx, net, ticket, &moved_away(cx))
+            }
+            ToMember::Cleared | ToMember::Dropped => match self.id_of(ticket) {
+                Some(id) if self.sample(ticket).is_some() => self.ask_under(cx, id, ticket),
+                _ => self.leave_for(cx, net, ticket, &moved_away(cx)),
+            },
             ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
             ToMember::Unsupply(to) => self.all.supplies.stop(cx, net, (to, ticket)),
             ToMember::Vouch(departure, flows) => {
@@ -112,6 +124,9 @@ impl Members {
     ) {
         Step::Shared.log(brief.id);
         self.name(cx, ticket, brief.id);
+        if brief.role == Some(Role::Relieved) && self.sample(ticket).is_some() {
+            return self.ask_under(cx, brief.id, ticket);
+        }
         let holds_flows = self
             .members
             .get(&ticket)
@@ -175,8 +190,21 @@ impl Members {
 
     /// Frees all that the ticket has here, and tells its readers why.
     fn leave_for(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket, reason: &Error) {
+        if self.dissolve(cx, net, ticket, reason) {
+            cx.output(Output::Discard(ticket));
+        }
+    }
+
+    /// The same, but its flows stay on the disk. Returns whether it had a member.
+    pub(super) fn dissolve(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        ticket: Ticket,
+        reason: &Error,
+    ) -> bool {
         let Some(member) = self.members.remove(&ticket) else {
-            return;
+            return false;
         };
         if let Some(tickets) = self.tickets.get_mut(&member.id) {
             tickets.retain(|other| *other != ticket);
@@ -187,13 +215,8 @@ impl Members {
         self.all.readers.refuse_all(cx, ticket, reason);
         self.all.supplies.stop_from(cx, net, ticket);
         self.all.supplies.stop_to(cx, net, ticket);
-        // A member that a start has found does not know its role.
-        let is_unknown = member.term().is_none() && ticket.may_be_loan_to(cx.host());
-        let (id, may_be_loan) = (member.id, member.is_loan() || is_unknown);
         member.leave(cx, &mut self.all, net);
-        if may_be_loan {
-            self.keep_name(cx, id, ticket);
-        }
+        true
     }
 }
 
@@ -211,7 +234,7 @@ fn refuse(cx: &mut Context, ticket: Ticket, (brief, share): (&Brief, &Share), er
 }
 
 /// For the readers of flows that other hosts have taken over. Their next try is told which.
-fn moved_away(cx: &Context) -> Error {
+pub(super) fn moved_away(cx: &Context) -> Error {
     let message = format!("the flow has just been moved off host {}", cx.host());
     Error::new(Code::Unavailable, message).retry_after(0)
 }

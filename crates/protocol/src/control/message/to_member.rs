@@ -48,9 +48,12 @@ pub enum ToMember {
     /// Ask for the flows that are missing.
     #[n(10)]
     AskAgain,
-    /// The host no longer has a part in this copy.
+    /// The record does not list the host with this copy. That deletes no saved flow: a host that has one asks again.
     #[n(11)]
     Dropped,
+    /// This term's gate has just let the host's flows go, so it deletes them.
+    #[n(15)]
+    Cleared,
     /// Answer if this holder needs the sender for none of these flows.
     #[n(12)]
     Vouch(#[n(0)] Departure, #[n(1)] Vec<Run>),
@@ -184,7 +187,7 @@ pub enum Role {
     /// Its ticket names a copy, for the coflow that has this one.
     #[n(0)]
     Copy(#[n(0)] Ticket),
-    /// Other hosts hold the flows that it received, so it deletes them.
+    /// Other hosts hold the flows that it received. If it still has one, it asks for its share again.
     #[n(1)]
     Relieved,
     /// Its ticket names a loan, from the coflow that has this one.

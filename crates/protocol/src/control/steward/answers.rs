@@ -199,7 +199,11 @@ impl Steward {
                 is_ready.then_some(Ok(()))?
             }
             (&mut Hold::Dropped(ticket), _) => {
-                cx.tell_member(held.from, ticket, ToMember::Dropped);
+                let word = match ticket.is_loan_of(record.ticket) {
+                    true => ToMember::Leave,
+                    false => ToMember::Dropped,
+                };
+                cx.tell_member(held.from, ticket, word);
                 Ok(())
             }
             (&mut Hold::Debt(question), _) => {

@@ -9,6 +9,7 @@
 
 #[cfg(test)]
 pub(super) mod golden;
+mod name;
 mod renew;
 mod returned;
 #[cfg(test)]
@@ -21,6 +22,7 @@ mod v4;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, btree_map};
 
+pub use self::name::Name;
 pub use self::returned::missed_records;
 use super::context::Records;
 use super::disk::{self, Found, Key, StoredCharge, StoredLists, StoredSlot, since_ms};

@@ -118,3 +118,15 @@ fn a_lone_backup_from_before_a_move_brings_back_six_keepers() {
     };
     assert!(!case.play().broken.contains_key("stuck"), "a known issue");
 }
+
+/// The steward outlives the loss, and its record, by which the receiver is relieved, overtakes the restored one.
+#[test]
+fn a_record_that_goes_back_and_forth_deletes_no_last_copy() {
+    let case = Case {
+        fates: vec![Fate::Copy, Fate::Destroyed],
+        minority: 0,
+        moves: Moves::BeforeLoss,
+        workers_restart: false,
+    };
+    assert_eq!(case.play().broken, BTreeMap::new());
+}

@@ -31,6 +31,17 @@ impl Member {
         }
     }
 
+    /// Some flow of which it has a whole copy, in any state.
+    pub fn sample(&self) -> Option<FlowId> {
+        let mut counted = self
+            .incoming
+            .iter()
+            .filter(|it| it.1.is_some())
+            .map(|it| *it.0);
+        let mut others = self.copies.asides().chain(self.copies.shelved());
+        counted.next().or_else(|| Some(others.next()?.0))
+    }
+
     /// A source may be its flow's last copy, until the steward says otherwise.
     pub fn needs_host(&self, cx: &Context) -> bool {
         if self.may_have_forgotten_flows
@@ -48,8 +59,7 @@ impl Member {
             (Outcome::Complete, _) => {
                 (self.holds_flows() && !(is_handed_over && self.lacks_flows()))
                     || is_busy
-                    // The gate has let all of a relieved receiver's lot go, whatever a late disk brings.
-                    || (!self.is_relieved && self.former_flows().next().is_some())
+                    || self.former_flows().next().is_some()
                     || (is_sender && excuse.is_none())
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
@@ -134,12 +144,16 @@ impl Member {
         }
     }
 
-    /// Reads the saved flows that have no digest, and tries again those that could not be read.
+    /// Reads the copies that have no digest, and tries again those that could not be read.
     pub fn prepare_to_move(&mut self, cx: &mut Context) {
-        self.reread_all(cx, |it| it.digest().is_none());
         for flow in Vec::from_iter(self.copies.shelved().map(|it| it.0)) {
             self.digest_shelf(cx, flow);
         }
+        if !self.is_decided() {
+            // Its reports need both of the others anyway.
+            return;
+        }
+        self.reread_all(cx, |it| it.digest().is_none());
         for flow in Vec::from_iter(self.copies.asides().map(|it| it.0)) {
             self.retry_aside(cx, flow);
         }

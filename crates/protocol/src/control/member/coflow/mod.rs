@@ -48,13 +48,13 @@ use super::room::Room;
 use super::sources::Sources;
 use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::turns::Chore;
-use crate::control::context::{Context, Flows, Records, Timer};
+use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::Excuse;
 use crate::control::register::Ballot;
 use crate::control::shares::Receives;
-use crate::io::{FlowCopy, Output};
+use crate::io::FlowCopy;
 use crate::request::Error;
 use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
@@ -77,8 +77,8 @@ pub struct Member {
     pub remembrance: Remembrance,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
-    /// The number of the last departure that it has read its flows for.
-    prepared: Option<u32>,
+    /// The number of the last departure that it has read its flows for, and whether it had a verdict then.
+    prepared: Option<(u32, bool)>,
     /// By sender, the last departure that it was asked to vouch for, with the flows if it has yet to look at them.
     vouchings: Sparse<BTreeMap<HostId, (u32, Vec<crate::Run>)>>,
     /// The host's running time when it joined.
@@ -369,7 +369,7 @@ impl Member {
         !self.lacks_flows() && !self.sources.is_busy()
     }
 
-    /// Frees everything that the coflow has on this host.
+    /// Frees everything that the coflow has on this host, but for its flows.
     pub fn leave(mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         net.close(self.ticket);
         self.sources.close_all(cx, (net, &mut all.tokens));
@@ -379,7 +379,7 @@ impl Member {
         all.stored.remove(&self.ticket);
         all.damaged.remove(&self.ticket);
         all.rejoining.remove(&self.ticket);
-        cx.output(Output::Discard(self.ticket));
+
         cx.erase(Key::Member(self.ticket));
         if self.admission.is_stored() {
             cx.erase(Key::Admitted(self.ticket));

@@ -15,17 +15,21 @@ use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, Stamp};
 
 impl Member {
-    /// Whether a host may leave with this copy on its shelf. A failed coflow never clears the shelf, and has
-    /// no verdict to say which version is right. So the copy must have the bytes of the one that counts, or be lost.
+    /// Whether a host may leave with this copy on its shelf. It must be lost, or have the bytes of the one that counts.
+    /// Only a complete coflow's verdict can show that another version is of no use.
     pub(super) fn is_spare(&self, flow: FlowId, other: &Aside) -> bool {
         let is_same = |it: FlowCopy| other.copy.digest().is_some() && !differs(other.copy, it);
-        let adds_nothing = |it| is_same(it) || other.last_read == LastRead::Damaged;
-        self.failure().is_some() && self.copy_of(flow).is_some_and(adds_nothing)
+        let is_proved = self.is_complete() && !self.copies.withholds(flow);
+        let is_lost = other.last_read == LastRead::Damaged && self.incoming.contains_key(&flow);
+        is_lost
+            || self
+                .copy_of(flow)
+                .is_some_and(|it| is_proved || is_same(it))
     }
 
     /// Reads the copies that could prove [spare](Self::is_spare) if they had their digests.
     pub(super) fn digest_shelf(&mut self, cx: &mut Context, flow: FlowId) {
-        if cx.is_moving && self.failure().is_some() {
+        if cx.is_moving && self.incoming.contains_key(&flow) {
             let copies = self.copies.shelf(flow).into_iter().map(|it| it.copy);
             for copy in copies.filter(|it| it.digest().is_none()) {
                 self.reread(cx, flow, copy);

@@ -441,6 +441,10 @@ impl Crew {
             return;
         };
         let (coflow, mut dropped) = (record.ticket, Vec::new());
+        let word = match holders.is_current() && holders.gate.take_clearance(cx) {
+            true => ToMember::Cleared,
+            false => ToMember::Dropped,
+        };
         // Under an earlier term, a reroute may have emptied a lot that has a copy.
         for copy in &holdings.copies {
             holders.lots.entry(copy.lot).or_default();
@@ -458,7 +462,7 @@ impl Crew {
                 // It may be listed with another lot now.
                 if record.has_dropped(host, ticket) {
                     holders.lot_of.remove(&ticket.micros);
-                    cx.tell_member(host, ticket, ToMember::Dropped);
+                    cx.tell_member(host, ticket, word.clone());
                 }
                 cx.rewatch(Some(host), None, Watch::Loose);
                 dropped.push((name, ticket));
@@ -505,10 +509,21 @@ impl Crew {
         }
         let still_has = |&host: &HostId| self.member(host).is_some_and(|it| it.receives > 0);
         let relieved = Vec::from_iter(holdings.relieved.iter().copied().filter(still_has));
-        if !relieved.is_empty() {
-            let is_relieved = |host| relieved.binary_search(&host).is_ok();
-            self.share_again(cx, log, record, Phase::Admitted, is_relieved);
-            dropped.extend(relieved.iter().map(|&name| (name, coflow)));
+        for &host in &relieved {
+            cx.tell_member(host, coflow, word.clone());
+            dropped.push((host, coflow));
+        }
+        let is_back = |&host: &HostId| {
+            self.flows_of_lot(host) > 0 && !still_has(&host) && !holdings.is_relieved(host)
+        };
+        let hosts = self
+            .members
+            .iter()
+            .map(|it| it.host)
+            .filter(|_| record.verdict == Some(Verdict::Complete));
+        let changed = BTreeSet::from_iter(hosts.filter(is_back).chain(relieved));
+        if !changed.is_empty() {
+            self.share_again(cx, log, record, Phase::Admitted, |it| changed.contains(&it));
         }
         for (name, ticket) in dropped {
             self.stop_feeding(cx, record, name, ticket);
