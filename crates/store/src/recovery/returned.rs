@@ -114,7 +114,7 @@ impl News {
             });
         }
         let moved = tail.moved.iter().map(|(_, frame)| frame);
-        for frame in tail.frames.iter().chain(moved) {
+        for frame in tail.frames.iter().chain(moved).chain(&tail.guessed) {
             for (_, entry, extent) in frame.pieces() {
                 Part::gather(&mut self.tails, entry, extent);
             }
