@@ -182,5 +182,7 @@ fn a_stand_in_that_heard_no_verdict_says_why_it_serves_nothing() {
     // The forgotten reroute could as well have replaced the sender, and with it the old receiver's bytes.
     for host in [STAND_IN, R] {
         assert_eq!(read(&mut w, host, FIRST), Err(Code::Conflict));
+        let refusal = w.c.refusal(host, w.id, locate(0, 0));
+        assert!(refusal.message.contains("`tagflow rescue`"), "{refusal}");
     }
 }

@@ -17,6 +17,7 @@ mod order;
 mod racks;
 mod reading;
 mod reroutes;
+mod rescue;
 mod rolling;
 mod site;
 mod threads;
