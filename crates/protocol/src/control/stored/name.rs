@@ -1,6 +1,7 @@
 //! The record that says which coflow a ticket's flows are of. Keepers know no copy by its ticket, so a
 //! disk that brings flows must bring this too.
 
+use super::Converted;
 use crate::control::disk::{self, Key};
 use crate::{CoflowId, Ticket};
 
@@ -13,16 +14,23 @@ pub struct Name {
 }
 
 impl Name {
-    /// If this record is one.
+    /// If this record is one, in any format.
     pub fn read(key: &[u8], value: &[u8]) -> Option<Self> {
-        let (ticket, is_admitted) = match Key::from_bytes(key)? {
+        Key::from_bytes(key)
+            .is_none_or(|it| matches!(it, Key::Member(_) | Key::Admitted(_)))
+            .then_some(())?;
+        let (key, value) = Converted::new([(key.to_vec(), value.to_vec())])
+            .found
+            .named
+            .pop_first()?;
+        let (ticket, is_admitted) = match key {
             Key::Member(ticket) => (ticket, false),
             Key::Admitted(ticket) => (ticket, true),
             _ => return None,
         };
         Some(Self {
             ticket,
-            id: disk::decode(value)?,
+            id: disk::decode(&value)?,
             is_admitted,
         })
     }
