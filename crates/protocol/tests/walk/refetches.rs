@@ -4,7 +4,7 @@ use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::reroute::{self, Move, SenderMove};
 use tagflow_protocol::*;
 
-use crate::cluster::{HOP, locate, shuffle, sums_of};
+use crate::cluster::{Disk, HOP, locate, shuffle, sums_of};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
@@ -190,4 +190,46 @@ fn a_missing_source_waits_for_a_former_receivers_disk_only_for_the_host_timeout(
         matches!(&verdict, Some(Verdict::Failed(it)) if it.code == Code::SourceMissing),
         "{verdict:?}"
     );
+}
+
+#[test]
+fn a_sender_that_lacks_a_saved_sources_terms_has_them_again_before_the_receivers_are_lost() {
+    let mishaps: [fn(&mut World, Disk); 4] = [
+        |w, _| w.c.replace(S),
+        // So it is after a lost acknowledgement, and after the upgrade from 0.6.0.
+        |w, before| _ = (w.c.disks.insert(S, before), w.c.boot(S)),
+        |w, _| _ = (w.c.replace(S), w.c.kill(STEWARD)),
+        |w, _| {
+            w.c.kill(6);
+            w.c.replace(S);
+            w.c.sleep(20 * SECOND);
+            w.c.boot(6);
+        },
+    ];
+    for (case, mishap) in mishaps.into_iter().enumerate() {
+        for (is_cancelled, restarts) in [(false, false), (false, true), (true, false)] {
+            let mut w = after(Independent, &[]);
+            w.c.files.clear();
+            let before = w.c.disks[&S].clone();
+            let (number, batch) = (1, shuffle(&[S], &[STAND_IN, 6]));
+            assert!(w.call(Call::Add { number, batch }));
+            if is_cancelled {
+                w.take(Cancel).unwrap();
+            }
+            w.c.last_changed.insert(format!("data-{S}"));
+            mishap(&mut w, before);
+            w.c.sleep(40 * SECOND);
+            w.c.replace(6);
+            w.c.replace(STAND_IN);
+            if restarts {
+                w.c.boot(S);
+            }
+            let context = format!("case {case}, {is_cancelled}, {restarts}");
+            let read = w.c.call(STAND_IN, w.id, locate(1, 0));
+            let is_right = matches!(&read, Response::Located(it) if it.digest == sums_of(0).digest);
+            assert!(is_right, "{context}: {read:?}");
+            let refusal = w.c.refusal(6, w.id, locate(1, 1));
+            assert_eq!(refusal.code, Code::DataLost, "{context}");
+        }
+    }
 }

@@ -54,6 +54,16 @@ impl Members {
                     member.tell_guesses(cx, from, question, flows)
                 });
             }
+            ToMember::TellTerms(sender, flows) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.tell_terms(cx, sender, flows)
+                });
+            }
+            ToMember::SavedTerms(terms) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.on_saved_terms(cx, terms)
+                });
+            }
             ToMember::Proved(terms, unheard) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.note_unheard(cx, unheard);

@@ -72,6 +72,12 @@ pub enum ToMember {
     /// Precedes [`Self::Sought`]. Their sources' sums prove these terms, and those flows' proofs lack that host's word.
     #[n(25)]
     Proved(#[n(0)] Vec<Reading>, #[n(1)] Vec<(FlowId, HostId)>),
+    /// Tell this sender which terms these flows seem to have.
+    #[n(26)]
+    TellTerms(#[n(0)] HostId, #[n(1)] Vec<Run>),
+    /// A holder's answer to that.
+    #[n(27)]
+    SavedTerms(#[n(0)] Vec<Reading>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -287,6 +287,7 @@ impl Member {
     ) {
         for (first, sum) in fates.sums {
             self.sources.let_go(cx, (net, &mut all.tokens), first, sum);
+            self.note_saved_source(cx, first);
             self.source_faults.edit(|all| all.remove(&first));
         }
         self.add_readings(fates.read);

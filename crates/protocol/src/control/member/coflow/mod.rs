@@ -19,6 +19,7 @@ mod report;
 mod reroute;
 mod restored;
 mod room;
+mod saved_terms;
 mod shelf;
 mod sizes;
 mod terms;
@@ -39,6 +40,7 @@ use self::readings::Read;
 use self::reroute::Rerouted;
 pub use self::restored::Completion;
 use self::restored::Remembrance;
+use self::saved_terms::MissingTerms;
 use self::terms::Terms;
 use super::content::Content;
 use super::copy_states::CopyStates;
@@ -109,6 +111,7 @@ pub struct Member {
     read: Option<Box<Read>>,
     proofs: Option<Box<Proofs>>,
     terms: Option<Box<Terms>>,
+    missing_terms: Option<Box<MissingTerms>>,
     /// The verdict's terms that the log has, as a share after it has told them.
     logged_terms: Sparse<BTreeMap<FlowId, Digest>>,
     /// Of its last order, and its last share.
@@ -177,6 +180,7 @@ impl Member {
             read: None,
             proofs: None,
             terms: None,
+            missing_terms: None,
             logged_terms: Sparse::default(),
             serial: 0,
             brief_serial: 0,
@@ -327,6 +331,7 @@ impl Member {
         self.forget_borrowers(cx);
         self.retry_if_due(cx, all);
         self.repair_batches(cx, all, net);
+        self.ask_for_terms(cx);
         if self.review_deadline().is_some_and(|at| at <= cx.now()) {
             self.settle(cx, all, net);
         }
@@ -357,6 +362,7 @@ impl Member {
             self.sources.deadline(),
             self.copies.deadline(),
             self.proofs_deadline(),
+            self.missing_terms.as_ref().map(|it| it.deadline()),
             self.review_deadline(),
             self.room.deadline(),
             self.tie.ask_at(),

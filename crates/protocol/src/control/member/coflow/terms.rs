@@ -143,14 +143,12 @@ impl Member {
         (self.present_term(flow)).filter(|_| is_fixed && self.proved_term(flow).is_none())
     }
 
-    /// It does not answer while it reads a flow for its digest.
-    pub fn tell_guesses(
+    /// The terms that these flows seem to have. With false, it has begun to read others for their digests.
+    pub(super) fn guess_terms(
         &mut self,
         cx: &mut Context,
-        steward: HostId,
-        question: u64,
         flows: Vec<Run>,
-    ) {
+    ) -> (Vec<(FlowId, Digest)>, bool) {
         let (mut terms, mut is_ready) = (Vec::new(), self.term().is_some());
         for flow in flows.into_iter().flat_map(Run::flows) {
             if let Some(term) = self.proved_term(flow).or(self.present_term(flow)) {
@@ -160,7 +158,18 @@ impl Member {
                 is_ready = false;
             }
         }
-        if is_ready {
+        (terms, is_ready)
+    }
+
+    /// It does not answer while it reads a flow for its digest.
+    pub fn tell_guesses(
+        &mut self,
+        cx: &mut Context,
+        steward: HostId,
+        question: u64,
+        flows: Vec<Run>,
+    ) {
+        if let (terms, true) = self.guess_terms(cx, flows) {
             cx.tell_steward(
                 steward,
                 self.id,
