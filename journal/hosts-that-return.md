@@ -26,7 +26,7 @@ One more option was left out: to stop the older side when it hears of the accept
 
 ## A forgotten host, and one that joined after a restored backup
 
-Both are refused, and delete nothing. But the refusal told the operator to delete the data. It now says that the flows are still there, and to keep them until their coflows have run again.
+Both are refused, and delete nothing. But the refusal told the operator to delete the data. It now says that the flows are still there, and names [`tagflow rescue`](rescue.md).
 
 | Option | Why not |
 |---|---|

@@ -21,7 +21,7 @@ The settled verdict costs the last row, and the date the one before. Neither cos
 On six hosts 0.6.0 denied a coflow in 807 of 2,010 cases, and gave a second verdict in 360. Now none does. Two cases there, 6:1466 and 6:1467, stay unavailable as they did in 0.6.0: five hosts are destroyed, and the sixth has a backup from before a move. Their cause is not traced.
 The column of 0.6.0 is from a draft of the search that judged new IDs at every worker.
 
-That one is 2:38, which 0.6.0 fails too. A complete coflow is rerouted after the backup, one keeper goes back to before it had a mate, and the mate is destroyed. The verdict stands, but the stand-in's copy is deleted. It depends on timing, and its cause is not traced.
+That one is 2:38, which 0.6.0 fails too. A complete coflow is rerouted after the backup, one keeper goes back to before it had a mate, and the mate is destroyed. The verdict stood, but the last copy was deleted. [Its cause and its fix](clearances.md) lie in the copies.
 
 ## Rule: only a settled verdict outlasts a lost quorum
 

@@ -24,6 +24,6 @@ A second copy that heard no verdict serves the flows with a recorded reading, si
 
 **Cost.** One record, with no sync, on each holder of a complete coflow that was open, rerouted or copied. About 270 lines.
 
-**What no holder can prove.** A copy that the record does not place there, on a host that never heard a verdict. A forgotten reroute of its sender may have replaced those bytes, and the disk looks the same either way. If no verdict came, the sources were still owed.
+**What no holder can prove.** A copy that the record does not place there, on a host that never heard a verdict. A forgotten reroute of its sender may have replaced those bytes, and the disk looks the same either way. If no verdict came, the sources were still owed. An operator can [rescue](../rescue.md) it.
 
 **Tests.** `restored_coflow_hides_saved_copies.py`, `restored_coflow_hides_second_copy.py` and `walk/restored.rs`.
