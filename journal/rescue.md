@@ -19,6 +19,6 @@ No daemon may serve them as flows. [A forgotten reroute](bugs/restored-coflow-hi
 
 It checks each extent's CRC-32C, and the digest if the sender announced one. A file gets its name only then, and the name has its digest and the word `unconfirmed`. It never chooses between versions.
 
-The three `conflict` errors of a lost quorum and the forgotten host's warning name it. About 430 lines.
+The three `conflict` errors of a lost quorum name it, as do the warnings of a host that no cluster knows. So does the `data_lost` for a copy on an old disk whose proofs are all lost, which used to say that the host had lost it. About 430 lines.
 
 **Tests.** `service/rescue.rs`, and the scripts `copy_that_no_host_serves_is_rescued` and `host_that_joined_after_backup_is_rescued`.

@@ -150,3 +150,18 @@ fn a_late_disks_second_copy_keeps_no_host_that_has_lost_another_flow() {
         assert_eq!(w.holders_of(kept.key.flow).len(), 2);
     }
 }
+
+#[test]
+fn a_new_home_that_goes_on_refusing_keeps_no_other_host_from_taking_the_lot() {
+    for start in [Complete, TwoCopies] {
+        let mut w = after(start, &[]);
+        let home = if w.find(Heir) == Some(6) { 7 } else { 6 };
+        w.set_moving(home, true);
+        assert!(w.may_stop(home) && w.call(reroute(0, R, home)));
+        w.c.sleep(60 * SECOND);
+        w.set_moving(R, true);
+        assert!(w.may_stop(R), "{start:?}");
+        w.c.kill(R);
+        assert_eq!(w.check_copies(), Ok(()));
+    }
+}

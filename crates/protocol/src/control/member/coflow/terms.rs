@@ -389,6 +389,10 @@ impl Member {
             (_, Some(error)) => error.clone(),
             (_, None) => return,
         };
+        let error = match error.code {
+            Code::DataLost if is_saved => unprovable(cx),
+            _ => error,
+        };
 
         match self.copies.aside(flow).filter(|_| !is_saved) {
             Some(aside) => self.read_or_refuse(cx, flow, aside.copy, Some(error)),
@@ -429,4 +433,14 @@ impl Member {
             terms.answers.remove(&flow);
         }
     }
+}
+
+/// An old disk can have a copy of another version, and only the other flows could show that this one is not.
+fn unprovable(cx: &Context) -> Error {
+    let message = format!(
+        "host {} has a copy of the flow that may not be the verdict's, and the flows or sources that could prove it are \
+         lost or have changed. `tagflow rescue` there copies it out, unconfirmed",
+        cx.host()
+    );
+    Error::new(Code::DataLost, message).at(cx.host())
 }

@@ -156,6 +156,8 @@ struct CopyView {
     fault: Option<Box<Error>>,
     /// Its host has no member for it, and would not make one.
     has_refused: bool,
+    /// It has had a fault before the present one.
+    has_failed: bool,
     knows_verdict: bool,
     heard_at: Nanos,
     poll_at: Nanos,
@@ -303,6 +305,17 @@ impl Holders {
     /// Whether the host has failed too lately to be given a copy.
     fn shuns(&self, cx: &Context, host: HostId) -> bool {
         (self.failed_at.get(&host)).is_some_and(|at| cx.now() < at + 4 * cx.link().patience())
+    }
+
+    /// A host has failed again at a copy whose setback is noted.
+    fn note_failure(&mut self, cx: &Context, name: HostId, host: HostId, error: Error) {
+        match self.lots.get_mut(&name).and_then(|it| it.setbacks.as_mut()) {
+            Some(setbacks) => {
+                setbacks.last = error;
+                self.failed_at.insert(host, cx.now());
+            }
+            None => self.note_setback(cx, name, host, error),
+        }
     }
 
     /// A host has failed to take a lot, or to get the flows that it lacks.
@@ -498,6 +511,7 @@ impl Crew {
                         report: None,
                         fault: None,
                         has_refused: false,
+                        has_failed: false,
                         knows_verdict: false,
                         heard_at: 0,
                         poll_at: cx.now(),
@@ -598,7 +612,11 @@ impl Crew {
         let is_fed = !view.copy.is_whole && !view.copy.is_retired();
         if let Some(fault) = fault.filter(|_| view.fault.is_none() && is_fed) {
             view.fault = Some(fault.clone());
-            holders.note_setback(cx, name, from, *fault);
+            match std::mem::replace(&mut view.has_failed, true) {
+                // A home is asked again for as long as it refuses, which must not put off the lot's next copy.
+                true => holders.note_failure(cx, name, from, *fault),
+                false => holders.note_setback(cx, name, from, *fault),
+            }
         }
         holders.stirred.insert(name);
     }
