@@ -240,3 +240,21 @@ fn control_hears_of_a_bundles_last_flow_at_once_and_of_the_others_soon() {
         assert_eq!(receiver.has_events(), left == 0);
     }
 }
+
+#[test]
+fn a_bundle_fills_a_long_path_as_soon_as_one_flow_of_its_length_does() {
+    let [bundled, whole] = [&[36_000; 200][..], &[7_200_000]].map(|lengths| {
+        let mut net = Net::with(Config::new(Policy::FifoTiers, FAST, 8972), 2, 1);
+        net.network.delay = MILLISECOND / 2;
+        // From this the sender learns the round trip.
+        for _ in 0..20 {
+            start(&mut net, &[1], quiet);
+            net.run_until(net.now + 5 * MILLISECOND);
+        }
+        let began = net.now;
+        start(&mut net, lengths, quiet);
+        net.run_until(SECOND);
+        net.saved_at.values().max().unwrap() - began
+    });
+    assert!(bundled <= whole * 21 / 20, "{bundled} and {whole}");
+}
