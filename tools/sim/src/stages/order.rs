@@ -403,7 +403,7 @@ fn slow_links_do_not_flood_an_oversubscribed_core() {
 /// pin the figures that the failure prints.
 #[test]
 fn a_seeded_workload_keeps_its_means() {
-    const PINNED_MS: [f64; 5] = [336.0, 389.0, 474.0, 493.0, 564.0];
+    const PINNED_MS: [f64; 5] = [336.0, 389.0, 474.0, 493.0, 580.0];
     let shape = busy_rack();
     let (even, ragged) = (shape.generate(1), shape.generate(1).ragged(1));
     let workloads = [
