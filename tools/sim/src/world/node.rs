@@ -371,7 +371,9 @@ impl World {
             return;
         };
         if let Some(backlog) = &mut process.paused {
-            if backlog.len() < SOCKET_PACKETS || !matches!(input, Input::Packet(_)) {
+            // Credit keeps what comes in a stolen slice within the real buffers.
+            let has_room = backlog.len() < SOCKET_PACKETS || self.setup.steal.share > 0.0;
+            if has_room || !matches!(input, Input::Packet(_)) {
                 backlog.push(input);
             }
             return;
