@@ -59,12 +59,6 @@ struct ConditionArgs {
     /// Lose this share of packets
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     loss: f64,
-    /// Freeze each host for this share of its time, as a hypervisor or a CPU quota does
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
-    stolen: f64,
-    /// The longest of those freezes. The shortest takes a tenth of it
-    #[arg(long, value_name = "MS", default_value_t = 20, value_parser = value_parser!(u32).range(1..=60_000))]
-    stolen_ms: u32,
     /// The disk's rate over the link's
     #[arg(long, value_name = "RATIO", default_value_t = 1.0, value_parser = positive)]
     disk_ratio: f64,
@@ -221,8 +215,6 @@ impl Args {
             clock_skew_ms: conditions.clock_skew_ms.into(),
             loss: conditions.loss,
             disk_ratio: conditions.disk_ratio,
-            stolen: conditions.stolen,
-            stolen_ms: conditions.stolen_ms.into(),
             sync_ms: conditions.sync_ms,
             outage: Outage {
                 killed: self.outage.kill.clone(),

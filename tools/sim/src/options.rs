@@ -10,7 +10,7 @@ use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos, control};
 
 use crate::Mix;
-use crate::world::{DiskSpeed, Setup, Steal, Wire, World, millis, nanos};
+use crate::world::{DiskSpeed, Setup, Wire, World, millis, nanos};
 
 /// Every host lists the numbers of all the others, so some memory grows with the square of this.
 const MOST_HOSTS: usize = 20_000;
@@ -64,10 +64,6 @@ pub struct Options {
     pub clock_skew_ms: f64,
     /// The share of packets that is lost.
     pub loss: f64,
-    /// The share of each host's time in which it has no core.
-    pub stolen: f64,
-    /// The longest slice of that.
-    pub stolen_ms: f64,
     /// The disk's rate over the link's.
     pub disk_ratio: f64,
     pub sync_ms: f64,
@@ -90,8 +86,6 @@ impl Default for Options {
             stale_ms: 0.0,
             clock_skew_ms: 0.0,
             loss: 0.0,
-            stolen: 0.0,
-            stolen_ms: 20.0,
             disk_ratio: 1.0,
             sync_ms: 1.0,
             racks: None,
@@ -117,8 +111,6 @@ impl Options {
             return Err("a chunk must be no smaller than a datagram");
         } else if self.queue_bytes.is_some() && self.grain != Grain::Datagrams {
             return Err("a queue's size can be set only for single datagrams");
-        } else if self.stolen > 0.0 && !self.outage.paused.is_empty() {
-            return Err("hosts cannot be paused while their time is stolen");
         } else if !(0.01..=100.0).contains(&self.mix.speed(0)) {
             return Err("the slow hosts' ratio must be between 0.01 and 100");
         }
@@ -161,10 +153,6 @@ impl Options {
             mix: self.mix,
             bug: None,
             most_stale: nanos(self.stale_ms),
-            steal: Steal {
-                share: self.stolen,
-                longest: nanos(self.stolen_ms),
-            },
         }
     }
 
@@ -178,9 +166,6 @@ impl Options {
             let host = node.id;
             if node.is_founder {
                 world.boot(host);
-            }
-            if self.stolen > 0.0 {
-                world.give_cores(host);
             }
         }
         world
@@ -197,8 +182,6 @@ impl Options {
         conditions.set("chunk_bytes", setup.wire.packet_bytes);
         conditions.set("sync_ms", self.sync_ms);
         conditions.set("disk_ratio", self.disk_ratio);
-        conditions.set("stolen", self.stolen);
-        conditions.set("stolen_ms", self.stolen_ms);
         conditions.set("stale_ms", self.stale_ms);
         conditions.set("clock_skew_ms", self.clock_skew_ms);
         self.mix.echo(conditions);

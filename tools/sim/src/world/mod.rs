@@ -5,7 +5,6 @@ mod disk;
 mod network;
 mod node;
 mod origin;
-mod steal;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,7 +26,6 @@ pub use network::Wire;
 use network::{Packet, Port};
 pub use node::{Input, Node, Opened};
 pub use origin::Origin;
-pub use steal::Steal;
 use origin::Origins;
 
 pub const NEVER: u64 = u64::MAX;
@@ -60,7 +58,6 @@ pub struct Setup {
     pub mix: Mix,
     /// Each host withholds news of progress for its own time, up to this.
     pub most_stale: Nanos,
-    pub steal: Steal,
     pub bug: Option<Bug>,
 }
 
@@ -170,8 +167,6 @@ enum Action {
     Input(Input),
     Timer,
     Wake(u64),
-    TakeCores,
-    GiveCores,
 }
 
 impl Action {
@@ -344,8 +339,6 @@ impl<S: Scenario> Shard<S> {
                 Action::Cross(hop, packet) => world.cross(host, hop, packet),
                 Action::Input(input) => world.input(host, input),
                 Action::Timer => world.timer(host),
-                Action::TakeCores => world.take_cores(host),
-                Action::GiveCores => world.give_cores(host),
                 Action::Wake(token) => self.scenario.notice(world, host, Notice::Wake(token)),
             }
         }

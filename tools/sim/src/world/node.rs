@@ -371,9 +371,7 @@ impl World {
             return;
         };
         if let Some(backlog) = &mut process.paused {
-            // Credit keeps what comes in a stolen slice within the real buffers.
-            let has_room = backlog.len() < SOCKET_PACKETS || self.setup.steal.share > 0.0;
-            if has_room || !matches!(input, Input::Packet(_)) {
+            if backlog.len() < SOCKET_PACKETS || !matches!(input, Input::Packet(_)) {
                 backlog.push(input);
             }
             return;
