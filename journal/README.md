@@ -27,6 +27,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [flows-in-order.md](flows-in-order.md) | A pair's flows go one after another |
 | | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
+| | [late-senders.md](late-senders.md) | Credit that has been passed leaves the window before its data comes |
 | | [loss-limits.md](loss-limits.md) | A limit for each lossy path, and how low it may fall |
 | | [shared-core.md](shared-core.md) | An exchange among rack-mates against priority by delay, and learning a rack's rate |
 | | [beside-tcp.md](beside-tcp.md) | Cubic's law where a queue stands in the core |

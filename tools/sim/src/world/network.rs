@@ -295,6 +295,7 @@ impl World {
         if hops.0 != Hop::Uplink(host) {
             return self.schedule(host, at, keeper, Action::Cross(hops.1, packet));
         }
+        let at = at + self.setup.mix.lateness(host);
         let rng = &mut self.nodes[self.setup.index_of(host)].rng;
         // Sealing turns a flipped bit into a loss, so the size does not matter.
         let mut copies = self.faults.fate(rng, packet.from, packet.to, 0).arrivals();

@@ -23,6 +23,10 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
+        for (handle, sender) in self.outstanding.take_quiet(common.paths.passed_before()) {
+            common.paths.lagging_senders.owes(now, sender);
+            self.settle(now, common, handle);
+        }
         let before = self.window.granted + self.window.apart;
         self.window.unread = match common.has_backlog {
             true => self.outstanding.cost_of_overtaken(),
