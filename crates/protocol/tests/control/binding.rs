@@ -619,12 +619,12 @@ fn make_older(cluster: &mut Cluster) {
         .flat_map(|it| it.records.values_mut());
     let mut count = 0;
     for value in values {
-        // No task, a date, and then `is_binding`.
+        // No task, an unused tag, `is_binding`, and then a date.
         if let Some(at) = value
-            .windows(13)
-            .position(|it| matches!(it, [0xf6, 0x82, 0x1a, .., 0xf5]))
+            .windows(5)
+            .position(|it| it == [0xf6, 0xf6, 0xf5, 0x82, 0x1a])
         {
-            (value[at + 12], count) = (0xf6, count + 1);
+            (value[at + 2], count) = (0xf6, count + 1);
         }
     }
     assert!(count >= 3, "a quorum has the batch");
