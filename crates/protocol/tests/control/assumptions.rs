@@ -111,19 +111,39 @@ fn a_quorum_that_is_declared_destroyed_and_runs_on_gives_no_second_verdict() {
     }
 }
 
-#[test]
-fn no_id_is_admitted_on_both_sides_of_a_quorum_that_was_given_up_however_late() {
+/// Host 0 has given up the others a day ago, and they run on.
+fn split_cluster() -> Cluster {
     let mut cluster = Cluster::new(3);
     isolate(&mut cluster, &[1, 2]);
     cluster.on(0, |host, now| host.handle_restore_accepted(now));
     assert!(declare(&mut cluster, 0, &[1, 2]));
     cluster.sleep(25 * 3_600 * SECOND);
-    let ids = [issue(&mut cluster, 0), issue(&mut cluster, 1), cluster.id()];
+    cluster
+}
+
+#[test]
+fn no_issued_id_is_admitted_on_both_sides_of_a_quorum_that_was_given_up_however_late() {
+    let mut cluster = split_cluster();
+    let ids = [issue(&mut cluster, 0), issue(&mut cluster, 1)];
     cluster.boot(0);
-    let (yes, no) = (Ok(None), Err(Code::Conflict));
     assert_eq!(
         ask(&mut cluster, 0, &ids, open()),
-        [yes.clone(), no.clone(), no.clone()]
+        [Ok(None), Err(Code::Conflict)]
     );
-    assert_eq!(ask(&mut cluster, 1, &ids, open()), [no, yes.clone(), yes]);
+    assert_eq!(
+        ask(&mut cluster, 1, &ids, open()),
+        [Err(Code::Conflict), Ok(None)]
+    );
+}
+
+#[test]
+#[should_panic(expected = "assumption A3")]
+fn nor_is_a_clients_own_id() {
+    let mut cluster = split_cluster();
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    assert!(
+        ask(&mut cluster, 1, &[id], open())[0].is_err(),
+        "assumption A3"
+    );
 }

@@ -581,3 +581,44 @@ fn a_draft_that_only_the_survivors_accepted_deletes_no_flow_of_the_chosen_one() 
     }
     assert!(lost_drafts > 0);
 }
+
+#[test]
+fn a_host_with_no_vote_in_the_root_goes_on_when_all_others_are_destroyed() {
+    let mut cluster = Cluster::with_groups(5, Groups::few(8));
+    let root = cluster.hosts[&0]
+        .chain()
+        .voters(GroupId::ROOT)
+        .unwrap()
+        .hosts
+        .clone();
+    let last = (0..5).find(|it| !root.contains(it)).unwrap();
+    let ids = [(); 4].map(|()| admit(&mut cluster, last)).concat();
+    let verdicts = ask(&mut cluster, last, &ids, Call::Cancel);
+    cluster.sleep(SECOND);
+    let is_kept = |&id: &CoflowId| {
+        let chain = cluster.hosts[&last].chain();
+        chain
+            .voters(chain.groups().of(id))
+            .unwrap()
+            .hosts
+            .contains(&last)
+    };
+    let expected = ids
+        .iter()
+        .zip(verdicts)
+        .map(|(id, verdict)| if is_kept(id) { verdict } else { CONFLICT });
+    let expected = Vec::from_iter(expected);
+    assert!(expected.contains(&CONFLICT));
+    root.iter().for_each(|&host| cluster.kill(host));
+    accept(&mut cluster, last);
+    assert!(declare(&mut cluster, last, &root));
+    for _ in 0..2 {
+        cluster.sleep(30 * SECOND);
+        assert_eq!(ask(&mut cluster, last, &ids, open()), expected);
+        for _ in 0..32 {
+            let id = issue(&mut cluster, last);
+            cluster.ok(last, id, open());
+        }
+        cluster.boot(last);
+    }
+}

@@ -112,15 +112,6 @@ impl Chaos<'_> {
                 false => (host, Fate::Wiped),
             }
         }));
-        // The procedure has the operator start one voter of each group, if need be with an empty disk.
-        for group in chain.groups().all() {
-            let voters = &chain.voters(group).expect("the group exists").hosts;
-            let is_destroyed = |&it: &HostId| victims.contains(&(it, Fate::Destroyed));
-            if voters.iter().all(is_destroyed) {
-                let first = victims.iter_mut().find(|it| it.0 == voters[0]);
-                first.expect("it is a victim").1 = Fate::Wiped;
-            }
-        }
         // A cluster of which nothing is left can only be founded again.
         if victims.len() == self.operator.list.len()
             && victims.iter().all(|it| it.1 != Fate::Restored)

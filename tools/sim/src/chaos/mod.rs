@@ -720,19 +720,16 @@ mod tests {
         assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
     }
 
-    /// The next test has the waits and leftovers.
     #[test]
-    fn a_lost_quorum_gives_no_wrong_answer() {
+    fn a_lost_quorum_breaks_no_promise() {
         let first = SEEDS_WITH_LOST_QUORUMS.start;
-        let is_wrong = |it: &&Violation| !matches!(it.promise, Promise::P4 | Promise::Baseline);
         let tally = soak(first..first + 40, 2, |seed, violations| {
-            assert_eq!(violations.iter().find(is_wrong), None, "seed {seed}");
+            panic!("seed {seed}: {}", violations[0])
         });
         assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
     }
 
     #[test]
-    #[should_panic(expected = "after a lost quorum")] // Expected to fail
     fn a_lost_quorum_leaves_no_call_waiting_and_nothing_behind() {
         for seed in [22, 82, 167, 179, 208, 242] {
             let (workload, options) = small_case(SEEDS_WITH_LOST_QUORUMS.start + seed);

@@ -213,12 +213,14 @@ impl Chain {
         groups.filter_map(|group| Some((group, &self.voters(group)?.hosts[..])))
     }
 
-    /// The same if a group would have no voter left.
+    /// The same if a group would have no voter left, and no other host could start it afresh.
     pub fn check_given_up(&self, hosts: &[HostId], seen: Epoch) -> Result<(), Error> {
         for &host in hosts {
             self.check_not_last(host, self.known_seat(host, seen)?)?;
         }
-        for (group, voters) in self.voters_beside(hosts) {
+        let has_heir =
+            self.forebears().is_none() && self.stable().iter().any(|it| !hosts.contains(it));
+        for (group, voters) in self.voters_beside(hosts).filter(|_| !has_heir) {
             if voters
                 .iter()
                 .all(|it| self.is_destroyed(*it) || hosts.contains(it))

@@ -28,6 +28,7 @@ use crate::control::register::Keepers;
 
 /// Past this many seats of hosts that are not active, some are dropped.
 const MAX_ABSENT: usize = 16_384;
+const SKIPPED_GENERATIONS: u32 = 1 << 10;
 /// No list says which higher numbers were removed before the upgrade, and old coflows may still name them.
 /// So new hosts get numbers that no host list could have.
 const FIRST_AFTER_UPGRADE: HostId = 1 << 16;
@@ -358,7 +359,8 @@ impl Chain {
                 if self.lacks_quorum_without(host) {
                     self.given_up = Some(self.restored_ms());
                 }
-                self.demote(host, Standing::Destroyed)
+                self.demote(host, Standing::Destroyed);
+                self.refill_groups_of(host);
             }
             Change::Moved { group, voters } => self.record_move(group, voters),
             Change::Nominate { group, hosts } => {
@@ -436,6 +438,29 @@ impl Chain {
         droppable.sort_unstable();
         for (.., dropped) in droppable.into_iter().take(DROPPED_AT_ONCE) {
             self.seats.remove(&dropped);
+        }
+    }
+
+    /// A group with no voter left goes to one other host, which knows that it has none of its records.
+    fn refill_groups_of(&mut self, destroyed: HostId) {
+        for group in Vec::from_iter(self.groups_of(destroyed)) {
+            let is_gone = |it: &&Voters| it.hosts.iter().all(|&host| self.is_destroyed(host));
+            if let Some(old) = self.voters(group).filter(is_gone)
+                && let Some(&heir) = self.wanted(group).first()
+            {
+                self.record_move(group, self.refilled(old, heir));
+            }
+        }
+    }
+
+    /// The generation that follows one with no voter left. It skips those that the lost voters may have chosen.
+    pub fn refilled(&self, old: &Voters, heir: HostId) -> Voters {
+        Voters {
+            generation: old.generation + SKIPPED_GENERATIONS,
+            epoch: self.epoch(),
+            hosts: vec![heir],
+            inherits: false,
+            addresses: self.last_relocation(&[heir]),
         }
     }
 

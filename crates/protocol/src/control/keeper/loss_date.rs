@@ -3,8 +3,8 @@
 //! Keepers' clocks may be slow at the loss, as after a machine's snapshot. So **a date also has an age, which no
 //! wall clock counts, and is never taken to be earlier than that age before the present.**
 //!
-//! A quorum that was declared destroyed may only be cut off, and would admit any ID that bears no mark. So **once
-//! the chain has given one up, a group that has lost a quorum admits only IDs with the mark of that.**
+//! A quorum that was declared destroyed may only be cut off, and go on as a second cluster. So **once the chain
+//! has given one up, issued IDs bear the mark of that, and neither side admits those that the other has issued.**
 
 use minicbor::{Decode, Encode};
 
@@ -112,7 +112,11 @@ impl Keeper {
         let given_up = cx.chain().given_up();
         match id.is_marked() {
             true => given_up.is_none() || id != id.as_issued_after(given_up),
-            false => given_up.is_some() && self.loss_date(cx, cx.group_of(id)).is_some(),
+            false => {
+                given_up.is_some()
+                    && id.is_issued()
+                    && self.loss_date(cx, cx.group_of(id)).is_some()
+            }
         }
     }
 

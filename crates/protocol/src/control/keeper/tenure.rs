@@ -191,9 +191,19 @@ impl Keeper {
             lost: old.as_ref().and_then(|it| it.stored.lost),
             next: Slot::default(),
         };
+        // A move installs its copy on a lone voter, so one without it is all that a lost quorum has left.
+        let is_bereft = voters.hosts == [cx.host()]
+            && voters.generation > 0
+            && !voters.inherits
+            && !stored.is_stocked;
         let tenure = Tenure::new(cx, stored);
         let is_voter = tenure.is_voter;
         self.tenures.insert(group, tenure);
+        if is_bereft {
+            self.mark_gone_back(cx, self.copies.ids_of(group).into_iter());
+            self.boot.forget_issued(|id| cx.group_of(id) == group);
+            self.date_loss(cx, group);
+        }
         self.note_tenure(cx, group);
         self.changed.insert(group);
         if is_voter && voters.generation > 0 {

@@ -325,6 +325,10 @@ impl Members {
                 _ if receives(&member) => Standing::Receives,
                 _ => Standing::Joined,
             };
+            // A record that has gone back confirms no other ticket.
+            if self.of(id).any(|it| it.has_gone_back() && turns_away(it)) {
+                return Some(Standing::Lacks);
+            }
             return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
         };
         self.with(cx, net, ticket, |member, cx, all, net| {

@@ -147,7 +147,11 @@ impl Member {
     }
 
     fn lacks_record(&self) -> bool {
-        self.is_unclaimed() || self.remembrance.gone_back.is_some()
+        self.is_unclaimed() || self.has_gone_back()
+    }
+
+    pub fn has_gone_back(&self) -> bool {
+        self.remembrance.gone_back.is_some()
     }
 
     /// Whether a record that is gone or has gone back would leave a reader of this flow waiting here, or send it astray.

@@ -102,7 +102,8 @@ impl Crew {
             };
             is_pledged = true;
             let is_stale = |&mut (host, brief): &mut _| {
-                !(holders.lots[&name].roster).contains(&(host, Some(brief), true))
+                !(holders.lots[&name].roster.iter())
+                    .any(|it| (it.0, it.1, it.2) == (host, Some(brief), true))
             };
             if pledge.voucher.take_if(is_stale).is_some() {
                 (leaver.open, pledge.ask_at) = (leaver.open + 1, cx.now());

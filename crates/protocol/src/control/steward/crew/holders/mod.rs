@@ -107,8 +107,8 @@ struct Lot {
     /// Its declared bytes, with a guess for the rest.
     work: u64,
     copies: Vec<CopyView>,
-    /// Its holders when they were last fed: each host, its last share, and whether it answers.
-    roster: Vec<(HostId, Option<u32>, bool)>,
+    /// Its holders when they were last fed: each host, its last share, whether it answers, and whether it has all.
+    roster: Vec<(HostId, Option<u32>, bool, bool)>,
     /// Holders that cannot send to another, and until when they are not asked to.
     cuts: Vec<(HostId, HostId, Nanos)>,
     setbacks: Option<Setbacks>,
