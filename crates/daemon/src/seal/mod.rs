@@ -15,6 +15,7 @@ mod peers;
 mod refusals;
 mod replay;
 mod runs;
+mod salt;
 mod session;
 mod settings;
 #[cfg(test)]

@@ -10,7 +10,7 @@ use tagflow_protocol::control::membership::{Chain, Change, Entry, Proposal, Toke
 use tagflow_protocol::transport::{DataHeader, News};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
-use super::envelope::HEADER_BYTES;
+use super::envelope::{HEADER_BYTES, SALT_BYTES, TAG_BYTES};
 use super::*;
 use crate::config::{HostEntry, HostList, JoinToken, PrivateKey, PrivateKeys};
 
@@ -382,6 +382,15 @@ fn a_host_that_resumes_from_a_snapshot_of_its_memory_repeats_no_key_stream() {
         datagram.unwrap()[HEADER_BYTES..][..16].to_vec()
     });
     assert_ne!(streams[0], streams[1]);
+    let nonces = [0, 1].map(|offset| {
+        session.sealed.store(snapshot, Relaxed);
+        let datagram = seal_sevens(&session, offset, 100, &mut [0; 300]).to_vec();
+        let salt = datagram.len() - TAG_BYTES - SALT_BYTES;
+        let counter = envelope::Header::decode(&datagram).unwrap().counter;
+        (counter, datagram[salt..][..SALT_BYTES].to_vec())
+    });
+    assert_eq!(nonces[0].0, nonces[1].0);
+    assert_ne!(nonces[0].1, nonces[1].1);
 }
 
 #[test]

@@ -21,7 +21,7 @@ const QUEUE_CHUNKS: u64 = 32;
 const GRAY: f64 = 0.1;
 /// There a message waits only for the rest of one batch of data.
 const FAIR_TURN_BYTES: u64 = 64 << 10;
-const DATA_HEADERS: u64 = (ENVELOPE_BYTES + DataHeader::BYTES) as u64;
+const DATA_HEADERS: u64 = transport::DATA_OVERHEAD as u64;
 
 #[derive(Clone, Debug)]
 pub enum Body {
