@@ -26,7 +26,7 @@ fn generate() -> Option<u64> {
 #[cfg(target_arch = "aarch64")]
 fn generate() -> Option<u64> {
     std::arch::is_aarch64_feature_detected!("rand").then(|| {
-        let bits;
+        let bits: u64;
         // SAFETY: the processor has this register, RNDR. It reads as 0 on a failure.
         unsafe { std::arch::asm!("mrs {}, s3_3_c2_c4_0", out(reg) bits, options(nostack)) };
         bits
