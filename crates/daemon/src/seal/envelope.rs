@@ -5,7 +5,7 @@
 //! | 0-1, 2-3 | the low halves of the source's and the destination's number |
 //! | 4 | [`WIRE_VERSION`] |
 //! | 5 | [`Kind`] in the low four bits, and in the high four a burst's stripe or a message's [mark](super::way) |
-//! | 6-9 | the destination's number for the session |
+//! | 6-9 | the destination's number for the session. In a handshake's first message, its [countersign](super::handshake) |
 //! | 10-13 | the datagram's number in the session. In a handshake, the high half of the source's number |
 //!
 //! The first five bytes keep their meaning in every version. A sealed datagram ends in its tag, and data has its

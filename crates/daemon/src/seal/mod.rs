@@ -1,9 +1,11 @@
 //! Authenticates and encrypts datagrams between hosts. It opens no socket and reads no clock.
 //! `docs/security.md` describes the design.
 
+mod budget;
 pub mod call;
 mod cipher;
 mod contest;
+mod crossing;
 mod curve;
 mod directory;
 mod envelope;
