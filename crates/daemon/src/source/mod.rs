@@ -33,6 +33,7 @@ mod saved;
 mod sentinel;
 mod stretch;
 mod syncer;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod users;

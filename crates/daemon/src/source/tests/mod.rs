@@ -1,5 +1,6 @@
 mod changes;
 mod sharing;
+mod sums;
 mod together;
 
 use std::fs;
