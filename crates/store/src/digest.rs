@@ -57,35 +57,6 @@ impl Partial {
         partial
     }
 
-    /// The same for a piece that lies in several places. Only blocks that those cut are copied.
-    pub fn of_scattered<'a>(
-        length: u64,
-        mut offset: u64,
-        places: impl Iterator<Item = &'a [u8]>,
-    ) -> Self {
-        let (mut partial, mut block, mut held) = (Self::default(), [0; BLOCK_BYTES as usize], 0);
-        for mut place in places {
-            while !place.is_empty() {
-                let to_cut = (BLOCK_BYTES - offset % BLOCK_BYTES) as usize;
-                let bytes;
-                (bytes, place) = place.split_at(place.len().min(to_cut));
-                offset += bytes.len() as u64;
-                if bytes.len() == block.len() {
-                    partial.add(length, offset - BLOCK_BYTES, bytes);
-                    continue;
-                }
-                block[held..][..bytes.len()].copy_from_slice(bytes);
-                held += bytes.len();
-                if bytes.len() == to_cut {
-                    partial.add(length, offset - held as u64, &block[..held]);
-                    held = 0;
-                }
-            }
-        }
-        partial.add(length, offset - held as u64, &block[..held]);
-        partial
-    }
-
     pub fn add(&mut self, length: u64, mut offset: u64, mut piece: &[u8]) {
         self.bytes += piece.len() as u64;
         while !piece.is_empty() {
@@ -194,15 +165,6 @@ mod tests {
                     assert_eq!(whole.finish(length), None);
                     whole.merge(Partial::of(length, piece.start as u64, &bytes[piece]));
                 }
-                assert_eq!(whole.finish(length), Some(of(&bytes)));
-                let (front, back) = bytes.split_at(cuts[cuts.len() / 2]);
-                let size = rng.usize(1..9_000);
-                let mut whole = Partial::of_scattered(length, 0, front.chunks(size));
-                whole.merge(Partial::of_scattered(
-                    length,
-                    front.len() as u64,
-                    back.chunks(size),
-                ));
                 assert_eq!(whole.finish(length), Some(of(&bytes)));
             }
         }

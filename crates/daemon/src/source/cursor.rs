@@ -8,7 +8,7 @@ use tagflow_protocol::request::Error;
 
 use super::descriptors::Descriptors;
 use super::pinned::{Pinned, length_of};
-use super::{Fault, Obstacle, Opened, Place, Roots, Stretch, Wait, tally};
+use super::{Fault, Obstacle, Opened, Place, Roots, Stretch, Wait};
 
 #[derive(Clone, Copy)]
 struct Reads {
@@ -65,17 +65,12 @@ impl Cursor {
             return (saved.read(stretches, buffers, self.wait))
                 .map_err(|error| (first.token, error));
         }
-        let counts = stretches.iter().any(|it| tally::wanted(it).is_some());
-        let outcome = if !counts && stretches.is_sorted_by_key(|it| it.token) {
+        let outcome = if stretches.is_sorted_by_key(|it| it.token) {
             self.read_stretches(stretches, buffers)
         } else {
-            // A read uses up its buffers, so these are others over the same memory.
             let (stretches, mut buffers) = by_source(stretches, buffers);
             self.read_stretches(&stretches, &mut buffers)
         };
-        if counts && outcome.is_ok() {
-            tally::count(stretches, buffers);
-        }
         self.unvouched = None;
         self.place.leave();
         match outcome {

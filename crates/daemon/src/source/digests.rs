@@ -1,4 +1,4 @@
-//! Reads a source for the digests of its parts.
+//! Reads a whole source for the digests of its parts.
 
 use std::io::IoSliceMut;
 use std::ops::Range;
@@ -11,78 +11,17 @@ use tagflow_store::digest::Partial;
 use super::pace::{Pace, STEP_BYTES};
 use super::{Cursor, Fault, Opened, Wait, unusable};
 
-/// A second read goes from the source's end to meet its bursts. Each stride takes this fraction of what is left, and is
-/// read forwards, so a disk has few seeks.
-const STRIDE_SHARE: u64 = 4;
-
-/// Reads what bursts have not [counted](super::tally) of a quiet source. Gives its layout, with the digests.
+/// The second read of a quiet source, which may be being sent. Gives its layout, with the digests.
 pub(super) async fn sum(opened: &Opened, patience: Nanos) -> Result<Opened, Fault> {
-    opened.expect_sum();
-    let (pace, tally) = (&mut Pace::new(patience), &opened.tally);
-    let mut steps = Steps::new(opened, pace, true);
-    let mut left = opened.part(0).start..opened.part(opened.distinct_parts() - 1).end;
-    while let bytes @ 1.. = left.end - left.start {
-        let stride = left.end - (bytes / STRIDE_SHARE).max(STEP_BYTES).min(bytes)..left.end;
-        left.end = stride.start;
-        while let Some(gap) = tally.first_gap(stride.clone()) {
-            let (at, part) = (gap.start, opened.part_at(gap.start));
-            let whole = opened.part(part);
-            let step = steps.read(at..gap.end.min(whole.end)).await?;
-            let partial = Partial::of(whole.end - whole.start, at - whole.start, step);
-            tally.add(part, at..at + step.len() as u64, partial);
-        }
-    }
-    // Only another sum of the same opening can have ended the tally.
-    let digests = tally.finish(opened).ok_or(Fault::Busy)?;
+    let mut digester = Digester {
+        opened,
+        pace: &mut Pace::new(patience),
+        declared: None,
+    };
     Ok(Opened {
-        digests,
+        digests: digester.pass(true).await?,
         ..opened.layout()
     })
-}
-
-/// Reads a source a step at a time. It holds no descriptor or buffer while it is paused.
-struct Steps<'a> {
-    opened: &'a Opened,
-    pace: &'a mut Pace,
-    guarded: bool,
-    cursor: Cursor,
-    buffer: Vec<u8>,
-}
-
-impl<'a> Steps<'a> {
-    fn new(opened: &'a Opened, pace: &'a mut Pace, guarded: bool) -> Self {
-        Self {
-            opened,
-            pace,
-            guarded,
-            cursor: Cursor::new(opened.roots.clone(), Wait::AsNeeded),
-            buffer: Vec::new(),
-        }
-    }
-
-    /// Gives the start of these bytes.
-    async fn read(&mut self, Range { start, end }: Range<u64>) -> Result<&[u8], Fault> {
-        let mut rest = || {
-            self.cursor.close();
-            self.buffer = Vec::new();
-        };
-        if self.pace.is_pause_due() {
-            rest();
-            self.pace.pause_if_due().await;
-        }
-        let run = &self.opened.runs_from(start)[0];
-        let bytes = STEP_BYTES.min(run.end.min(end) - start) as usize;
-        let _visit = self.pace.visit(&run.file, rest).await?;
-        self.buffer.resize(self.buffer.len().max(bytes), 0);
-        let step = &mut self.buffer[..bytes];
-        (self.cursor).read_runs(
-            self.opened,
-            start,
-            &mut [IoSliceMut::new(step)],
-            self.guarded,
-        )?;
-        Ok(step)
-    }
 }
 
 pub(super) struct Digester<'a> {
@@ -131,18 +70,33 @@ impl Digester<'_> {
     /// Gives the digest of each distinct part.
     async fn pass(&mut self, guarded: bool) -> Result<Vec<Digest>, Fault> {
         let opened = self.opened;
-        let mut steps = Steps::new(opened, self.pace, guarded);
-        let (mut digests, mut crc32c) = (Vec::new(), 0);
-        for part in 0..opened.distinct_parts() {
+        let mut cursor = Cursor::new(opened.roots.clone(), Wait::AsNeeded);
+        let (mut buffer, mut digests, mut crc32c) = (Vec::new(), Vec::new(), 0);
+        for part in 0..opened.bounds.len().max(2) as u32 - 1 {
             let Range { start, end } = opened.part(part);
             let (mut partial, mut at) = (Partial::default(), start);
             while at < end {
-                let step = steps.read(at..end).await?;
+                let run = &opened.runs_from(at)[0];
+                let bytes = STEP_BYTES.min(run.end.min(end) - at) as usize;
+                let rest = || {
+                    cursor.close();
+                    buffer = Vec::new();
+                };
+                let visit = self.pace.visit(&run.file, rest).await?;
+                buffer.resize(buffer.len().max(bytes), 0);
+                let step = &mut buffer[..bytes];
+                cursor.read_runs(opened, at, &mut [IoSliceMut::new(step)], guarded)?;
+                drop(visit);
                 partial.add(end - start, at - start, step);
                 if self.declared.is_some() {
-                    crc32c = crc::join(crc32c, crc_fast::crc32_iscsi(step), step.len() as u32);
+                    crc32c = crc::join(crc32c, crc_fast::crc32_iscsi(step), bytes as u32);
                 }
-                at += step.len() as u64;
+                at += bytes as u64;
+                if self.pace.is_pause_due() {
+                    cursor.close();
+                    buffer = Vec::new();
+                    self.pace.pause_if_due().await;
+                }
             }
             digests.push(partial.finish(end - start).expect("each byte was read"));
         }

@@ -33,7 +33,6 @@ mod saved;
 mod sentinel;
 mod stretch;
 mod syncer;
-mod tally;
 #[cfg(test)]
 mod tests;
 mod users;

@@ -12,7 +12,6 @@ use super::Roots;
 use super::cuts::Index;
 use super::fileless::Fileless;
 use super::pinned::Pinned;
-use super::tally::Tally;
 
 /// The work that a thread which may not wait does for one burst, and the most that is not
 /// [`Obstacle::Shreds`]. A run counts for 1, or about 5 us, and for more if its path is long.
@@ -53,7 +52,6 @@ pub struct Opened {
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
-    pub(super) tally: Tally,
     /// Its files that a power cut could change, empty ones too, unless it has digests.
     pub(super) at_risk: Vec<Arc<Pinned>>,
     /// For [`SourceInfo::doubted_until`] and [`SourceInfo::is_fragile`].
@@ -92,20 +90,6 @@ impl Opened {
             roots: self.roots.clone(),
             ..Self::default()
         }
-    }
-
-    /// From now on, bursts count towards its sum.
-    pub fn expect_sum(&self) {
-        self.tally.begin(self.distinct_parts() as usize);
-    }
-
-    pub(super) fn distinct_parts(&self) -> u32 {
-        self.bounds.len().max(2) as u32 - 1
-    }
-
-    /// The part that has this byte.
-    pub(super) fn part_at(&self, at: u64) -> u32 {
-        (self.bounds.partition_point(|&start| start <= at)).saturating_sub(1) as u32
     }
 
     /// What it takes to read a part, counted until that is more than one prompt burst may take.

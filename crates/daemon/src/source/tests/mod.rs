@@ -1,6 +1,5 @@
 mod changes;
 mod sharing;
-mod sums;
 mod together;
 
 use std::fs;
