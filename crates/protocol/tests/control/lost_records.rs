@@ -622,3 +622,19 @@ fn a_host_with_no_vote_in_the_root_goes_on_when_all_others_are_destroyed() {
         cluster.boot(last);
     }
 }
+
+#[test]
+fn a_rerouted_receiver_keeps_its_copies_when_no_record_is_left() {
+    let mut cluster = with_worker();
+    let (id, batch) = (cluster.id(), shuffle(&[0], &[3]));
+    cluster.kill(2);
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    cluster.ok(0, id, crate::reroutes::reroute(0, &[], &[(3, 1)]));
+    cluster.sleep(SECOND);
+    wipe_quorum(&mut cluster);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(ask(&mut cluster, 2, &[id], Call::Status), [CONFLICT]);
+    assert_eq!(cluster.stored_bytes(3), FLOW_BYTES);
+}
