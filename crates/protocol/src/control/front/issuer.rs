@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::Control;
 use crate::control::context::{Clients, Timer};
-use crate::control::message::ToKeeper;
+use crate::control::message::{Message, ToKeeper};
 use crate::request::{Code, Error, RequestId, Response};
 use crate::{CoflowId, HostId, Nanos};
 
@@ -115,8 +115,9 @@ impl Control {
         let has_choice = cx.chain().stable().len() > cx.keepers_of(id).len();
         if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !has_choice || is_late) {
             for (host, boot) in boots {
-                cx.tell_keeper(host, id, ToKeeper::Issued { boot });
+                cx.send_soon(host, Message::Keeper(id, ToKeeper::Issued { boot }));
             }
+            self.front.birthrights.on_issue(cx, id);
             cx.reply(unissued.request, Response::Issued(id));
         } else if is_late && cx.running_ms() >= NEWCOMER_MS {
             let message = "too few hosts have answered to keep a new coflow";

@@ -206,7 +206,8 @@ impl Link {
     }
 
     pub fn probe(&mut self, now: Nanos, host: HostId) {
-        self.peer(now, host).is_casual = false;
+        let peer = self.peer(now, host);
+        (peer.is_casual, peer.held_until) = (false, None);
         if self.peer(now, host).outbound.len() == 0 {
             self.send(now, host, PROBE);
         }
