@@ -163,3 +163,22 @@ fn a_seal_whose_client_waits_shares_the_write_of_a_verdict_that_comes_soon() {
         assert_eq!(cluster.awaited_syncs.len() - before, 6 * writes);
     }
 }
+
+#[test]
+fn word_of_an_issue_rides_on_the_submission_that_follows_it() {
+    let [own, issued] = [false, true].map(|is_issued| {
+        let mut cluster = Cluster::new(6);
+        short_stage(&mut cluster);
+        cluster.sleep(SECOND / 10);
+        let before = cluster.datagrams.len();
+        let id = match is_issued {
+            true => crate::restored::issue(&mut cluster, 0),
+            false => cluster.id(),
+        };
+        cluster.sleep(2 * HOP);
+        cluster.ok(0, id, open());
+        cluster.sleep(SECOND / 10);
+        cluster.datagrams.len() - before
+    });
+    assert_eq!(issued, own);
+}

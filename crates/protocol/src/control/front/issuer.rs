@@ -115,9 +115,9 @@ impl Control {
         let has_choice = cx.chain().stable().len() > cx.keepers_of(id).len();
         if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !has_choice || is_late) {
             for (host, boot) in boots {
+                // The submission is likely to follow, and to call on the same hosts.
                 cx.send_soon(host, Message::Keeper(id, ToKeeper::Issued { boot }));
             }
-            self.front.birthrights.on_issue(cx, id);
             cx.reply(unissued.request, Response::Issued(id));
         } else if is_late && cx.running_ms() >= NEWCOMER_MS {
             let message = "too few hosts have answered to keep a new coflow";

@@ -6,7 +6,6 @@
 //! 2. **A front stores nothing and chooses nothing.** A crash costs only its calls in progress, which
 //!    their clients may repeat at any host.
 
-mod birthrights;
 pub(super) mod borrower;
 pub(super) mod early;
 pub(super) mod holds;
@@ -22,7 +21,6 @@ mod routing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use self::birthrights::Birthrights;
 use self::holds::{HoldId, Holds};
 use super::Control;
 use super::context::{Clients, Context};
@@ -128,7 +126,6 @@ pub struct Front {
     /// Calls that the daemon has yet to hand over.
     pub announced: BTreeMap<RequestId, (CoflowId, Caller)>,
     holds: Holds,
-    pub birthrights: Birthrights,
     roles: Option<Box<roles::Search>>,
 }
 

@@ -278,8 +278,7 @@ impl Keeper {
     /// What a new term on this host starts from: a round to beat, and the log at hand.
     pub fn known(&self, id: CoflowId) -> (u32, Log) {
         match self.copies.get(id) {
-            Some(copy) if copy.slot.promised == Ballot::default() => (0, copy.log.clone()),
-            Some(copy) => (copy.slot.promised.round_to_beat(), copy.log.clone()),
+            Some(copy) => (copy.slot.promised.round, copy.log.clone()),
             None => (0, Log::default()),
         }
     }

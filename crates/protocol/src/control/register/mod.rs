@@ -50,16 +50,6 @@ impl Ballot {
         }
     }
 
-    /// Whether it is of round 0, which writes with no promises. No two terms may use that round of one register.
-    pub fn is_presumed(self) -> bool {
-        self.round == 0
-    }
-
-    /// A term that is to depose this one needs a higher round. Round 1 deposes nobody.
-    pub fn round_to_beat(self) -> u32 {
-        self.round.max(1)
-    }
-
     /// Whether it stands for the promises of expired copies, and so is no one's.
     pub fn is_floor(self) -> bool {
         self.host == HostId::MAX && self.nonce == u32::MAX

@@ -181,10 +181,6 @@ impl<V> Proposer<V> {
         !self.spent && (are_all || are_current || are_witnessed)
     }
 
-    pub fn latest_version(&self) -> Option<Version> {
-        self.latest.as_ref().map(|latest| latest.0)
-    }
-
     /// The latest value that an earlier term may have had chosen.
     pub fn take_latest(&mut self) -> Option<V> {
         assert!(self.is_prepared(), "only a quorum shows the latest value");

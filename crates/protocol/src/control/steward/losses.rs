@@ -58,12 +58,8 @@ impl Losses {
 
     /// Whether an ID that no keeper has a record of may have had one.
     pub fn may_hide_id<V>(&self, votes: &Proposer<V>) -> bool {
-        (self.lost_ms.is_some() || self.are_quorum(votes)) && !self.show_id_to_be_new(votes)
-    }
-
-    /// Whether one keeper of every quorum has run since the ID was issued, so that no loss has touched it.
-    pub fn show_id_to_be_new<V>(&self, votes: &Proposer<V>) -> bool {
-        !votes.has_quorum_of(|it| !self.told_of_issue.contains(&it))
+        (self.lost_ms.is_some() || self.are_quorum(votes))
+            && votes.has_quorum_of(|it| !self.told_of_issue.contains(&it))
     }
 
     /// Whether more promises could show that the ID is new.

@@ -30,8 +30,6 @@ struct Rules {
     twins: bool,
     /// Keepers notice what they forget, and no term goes on that has found a quorum of those.
     notices: bool,
-    /// The first term is of round 0, and writes with no promises.
-    presumes: bool,
     /// A part of the protocol to leave out, to show that the search can tell.
     without: Option<Safeguard>,
 }
@@ -50,8 +48,6 @@ enum Safeguard {
     Bonds,
     /// A blank quorum shows no expiry, unless enough of it has forgotten nothing.
     Clearance,
-    /// Only one term takes round 0.
-    Birthright,
 }
 
 #[derive(Clone, Hash)]
@@ -104,15 +100,10 @@ impl Rules {
         }
     }
 
-    fn is_presumed(self, term: usize) -> bool {
-        self.presumes && (term == 0 || self.without == Some(Safeguard::Birthright))
-    }
-
     fn start(self) -> State {
         let term = |n: usize| {
             let ballot = Ballot {
-                round: if self.is_presumed(n) { 0 } else { n as u32 + 1 },
-                nonce: n as u32 + 1,
+                round: n as u32 + 1,
                 ..Ballot::default()
             };
             Term {
@@ -224,15 +215,13 @@ impl Rules {
             return;
         }
         let term = &state.terms[t];
-        let prepared = self.is_presumed(t) || !term.writes.is_empty() || self.is_prepared(term);
+        let prepared = !term.writes.is_empty() || self.is_prepared(term);
         if prepared && (term.writes.len() as u32) < self.writes {
             step(&|next| self.write(next, t));
         }
         for k in term.proposer.keepers().map(|it| it as usize) {
             for request in [Request::Unanswered, Request::Old, Request::New] {
-                if !self.is_presumed(t) {
-                    step(&|next| self.prepare(next, t, k, request));
-                }
+                step(&|next| self.prepare(next, t, k, request));
             }
             for write in 1..=term.writes.len() as u32 {
                 step(&|next| self.accept(next, t, k, write));
@@ -462,31 +451,6 @@ fn a_forgotten_promise_is_asked_for_again() {
 }
 
 #[test]
-fn one_term_of_round_0_needs_no_promises() {
-    let presuming = |keepers, forgetful| rules(keepers, forgetful).with(|r| r.presumes = true);
-    assert!(
-        presuming(1, 0)
-            .with(|r| (r.terms, r.writes) = (3, 2))
-            .holds()
-    );
-    assert!(
-        presuming(3, 0b1)
-            .with(|r| (r.writes, r.backups) = (2, true))
-            .holds()
-    );
-    assert!(presuming(3, 0b1).with(|r| r.recall = true).holds());
-    assert!(presuming(3, 0b1).with(|r| r.power_cut = true).holds());
-    assert!(
-        presuming(3, 0b1)
-            .with(|r| (r.expiry, r.writes) = (true, 2))
-            .holds()
-    );
-    assert!(presuming(4, 0b11).holds());
-    assert!(presuming(6, 0b111).with(|r| r.in_turn = true).holds());
-    assert!(!presuming(3, 0).without(Safeguard::Birthright).holds());
-}
-
-#[test]
 fn an_expired_id_gets_no_second_life() {
     let expiry = |r: &mut Rules| (r.expiry, r.writes) = (true, 2);
     assert!(rules(4, 0).with(expiry).holds());
@@ -531,9 +495,6 @@ longer_races! {
     six_of_which_three_forget_after_a_power_cut: rules(6, 0b111).with(|r| (r.power_cut, r.in_turn) = (true, true)),
     six_of_which_three_are_restored: rules(6, 0b111).with(|r| (r.backups, r.in_turn) = (true, true)),
     six_of_which_three_forget_among_blanks: rules(6, 0b111).with(|r| (r.blanks, r.in_turn) = (true, true)),
-    six_of_which_two_forget_and_one_term_presumes: rules(6, 0b11).with(|r| r.presumes = true),
-    four_with_three_terms_of_which_one_presumes: rules(4, 0b1).with(|r| (r.terms, r.presumes) = (3, true)),
-    three_with_a_twin_and_a_term_that_presumes: rules(3, 0b1).with(|r| (r.recall, r.twins, r.presumes) = (true, true, true)),
     four_after_a_power_cut: rules(4, 0b11).with(|r| r.power_cut = true),
     four_with_backups: rules(4, 0b11).with(|r| r.backups = true),
     four_with_three_restarts: rules(4, 0b1).with(|r| (r.restarts, r.backups) = (3, true)),
