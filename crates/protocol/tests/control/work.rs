@@ -9,15 +9,17 @@ use crate::reroutes::rerun;
 
 const STEWARD: HostId = 0;
 
-/// Fails unless four times the size takes at most five times the looks. The cluster has so many hosts more.
+/// Fails unless each further unit of size takes about as many looks as the last. The cluster has so many hosts more.
 #[track_caller]
 fn assert_linear(other_hosts: HostId, run: impl Fn(&mut Cluster, HostId)) {
-    let [small, large] = [16, 64].map(|size| {
+    let looks = [16, 32, 64].map(|size| {
         let mut cluster = Cluster::new(other_hosts + size);
         run(&mut cluster, size);
         cluster.hosts[&STEWARD].stats().looks
     });
-    assert!(small > 0 && large <= 5 * small, "{small} and {large} looks");
+    let [small, middle, large] = looks;
+    assert!(small > 0 && large <= 5 * small, "{looks:?}");
+    assert!(2 * (large - middle) <= 5 * (middle - small), "{looks:?}");
 }
 
 #[track_caller]
@@ -110,6 +112,24 @@ fn a_reroute_of_one_source_has_the_steward_look_for_unbound_sources_in_its_batch
         cluster.hosts[&STEWARD].stats().looks - before
     });
     assert!(many < few + 30, "{few} and {many} looks");
+}
+
+#[test]
+fn waits_that_have_ended_cost_the_steward_nothing_later() {
+    let looks = |waits| {
+        let mut cluster = Cluster::new(6);
+        let id = cluster.id();
+        cluster.ok(STEWARD, id, open());
+        for front in (0..waits).map(|it| it % 2) {
+            let (first, wait_ms) = (Call::Renew.into(), 5);
+            cluster.ok(front, id, Call::ThenWait { first, wait_ms });
+        }
+        cluster.sleep(SECOND / 2);
+        let before = cluster.hosts[&STEWARD].stats().looks;
+        cluster.ok(STEWARD, id, Call::Cancel);
+        cluster.hosts[&STEWARD].stats().looks - before
+    };
+    assert_eq!(looks(50), looks(0));
 }
 
 #[test]

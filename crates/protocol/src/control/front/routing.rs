@@ -122,6 +122,8 @@ impl Control {
                     .filter(|it| is_hushed(&self.cx, it.host)),
                 _ => None,
             },
+            left_ms: (call.waits_until())
+                .map(|until| until.saturating_sub(self.cx.now()) / MILLISECOND),
             cut: call.cut.take(),
             waits_until: match call.origin {
                 Origin::Waiter(_, until) => until,
@@ -207,6 +209,7 @@ impl Control {
                 hold: None,
                 binding: None,
                 hushed: None,
+                left_ms: None,
                 waits_until: 0,
                 cut: None,
             };

@@ -35,6 +35,9 @@ pub struct Ask {
     /// A member's steward, if that has only lately fallen silent to it. It may just be busy with a wide draft.
     #[n(7)]
     pub hushed: Option<Ballot>,
+    /// For a wait, how long its front has yet to wait, which then forgets it.
+    #[n(8)]
+    pub left_ms: Option<u64>,
     /// Until then its client wants no answer but a verdict. Only the front's own host is told.
     #[cbor(skip)]
     pub waits_until: Nanos,
