@@ -54,11 +54,21 @@ fn a_watched_stage_takes_work_in_proportion_to_its_senders() {
 #[test]
 fn wide_sources_whose_sums_come_after_their_flows_take_work_in_proportion_to_their_senders() {
     assert_linear(34, |cluster, size| {
-        cluster.sum_time = SECOND / 10;
         let (senders, receivers) = (Vec::from_iter(34..34 + size), Vec::from_iter(1..34));
         let (id, first) = (cluster.id(), whole(shuffle(&senders, &receivers)).into());
         let wait_ms = 10_000;
-        assert_completes(cluster.call(STEWARD, id, Call::ThenWait { first, wait_ms }));
+        // A sender has its sum once its flows are saved, and the first reports get through before that.
+        let request = cluster.start(STEWARD, id, Call::ThenWait { first, wait_ms });
+        cluster.sleep(8 * HOP);
+        (cluster.network.cuts).extend(senders.iter().map(|&it| (it, STEWARD)));
+        let all = FLOW_BYTES * u64::from(size);
+        while receivers.iter().any(|&it| cluster.stored_bytes(it) < all) {
+            cluster.sleep(HOP);
+        }
+        cluster.sleep(SECOND / 50);
+        assert!(cluster.take_reply(request).is_none());
+        cluster.network.cuts.clear();
+        assert_completes(cluster.finish(request));
     });
 }
 
