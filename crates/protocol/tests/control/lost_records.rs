@@ -638,3 +638,27 @@ fn a_rerouted_receiver_keeps_its_copies_when_no_record_is_left() {
     assert_eq!(ask(&mut cluster, 2, &[id], Call::Status), [CONFLICT]);
     assert_eq!(cluster.stored_bytes(3), FLOW_BYTES);
 }
+
+/// Its request for a promise reaches one of them only after the loss, when the term no longer counts promises.
+#[test]
+fn a_late_request_of_a_deposed_steward_hides_no_keepers_loss() {
+    for late in [0, 1] {
+        let mut cluster = with_worker();
+        cluster.network.cuts.insert((3, late));
+        let id = cluster.id();
+        cluster.ok(3, id, open());
+        let asleep = cluster.hosts.remove(&3).unwrap();
+        isolate(&mut cluster, &[2]);
+        let survivor = cluster.hosts.remove(&2).unwrap();
+        cluster.ok(1 - late, id, Call::Cancel);
+        (0..2).for_each(|host| cluster.kill(host));
+        cluster.network.cuts.clear();
+        (0..2).for_each(|host| cluster.replace(host));
+        cluster.hosts.extend([(2, survivor), (3, asleep)]);
+        let seal = cluster.start(3, id, Call::Seal);
+        cluster.sleep(SECOND / 2);
+        accept(&mut cluster, 2);
+        assert!(matches!(cluster.finish(seal), Response::Error(_)), "{late}");
+        assert_eq!(ask(&mut cluster, 2, &[id], Call::Status), [CONFLICT]);
+    }
+}

@@ -452,3 +452,22 @@ fn clocks_that_go_back_revive_no_id_whose_only_trace_is_a_mates_mark() {
     cluster.kill(1);
     assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
 }
+
+/// Its backup has dropped the tombstones of other groups, and is from before it voted in theirs.
+#[test]
+fn a_restored_newcomer_and_a_power_cut_leave_no_old_coflow_disputed() {
+    let mut cluster = forgetful(5);
+    let ids = complete(&mut cluster, 16);
+    drop_tombstones(&mut cluster);
+    let backup = cluster.disks[&2].clone();
+    change_list(&mut cluster, 0..4);
+    cluster.sleep(10 * SECOND);
+    (0..4).for_each(|host| cluster.kill(host));
+    cluster.disks.insert(2, backup);
+    cluster.copies.push(2);
+    (0..4).for_each(|host| cluster.boot(host));
+    cluster.sleep(30 * SECOND);
+    for id in ids {
+        assert!(cluster.ok(0, id, Call::Status).verdict.is_some());
+    }
+}

@@ -402,7 +402,13 @@ impl Chaos<'_> {
                     *at <= call.made && (error.code == Code::DataLost || **failure == *error);
                 holders.find(|&it| is_denial && it == call.host)
             }
-            _ => holders.find(|_| error.code == Code::DataLost),
+            // An old disk's copy may have lost all that could prove it, which the error then says.
+            _ => holders.find(|it| {
+                let is_unprovable = error.message.contains("may not be the verdict's")
+                    && self.saved.lost_at.contains_key(it)
+                    && job.files.iter().any(|file| file.version > 0);
+                error.code == Code::DataLost && !is_unprovable
+            }),
         }
     }
 

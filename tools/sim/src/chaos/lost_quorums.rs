@@ -51,8 +51,9 @@ pub struct Loss {
     is_isolating: bool,
     /// Those that have lost a quorum.
     groups: BTreeSet<GroupId>,
-    /// The tickets that some host had opened a source for by the loss.
-    tickets: BTreeSet<Ticket>,
+    /// The furthest that a clock has been ahead of the run's time, and so the latest date of a ticket from before the loss.
+    fastest_clock: Nanos,
+    tickets_until: Nanos,
     /// When the other faults are healed.
     calm_at: Nanos,
     accept_at: Nanos,
@@ -70,9 +71,13 @@ impl Loss {
         !self.groups.is_empty() && self.victims.contains(&(host, Fate::Restored))
     }
 
-    pub fn note_ticket(&mut self, ticket: Ticket) {
+    /// A host's clock is about to be set, or the quorum to be lost.
+    pub fn note_clocks(&mut self, world: &World) {
+        let clocks = world.nodes.iter().map(|it| it.unix_nanos(world.now));
         if self.groups.is_empty() {
-            self.tickets.insert(ticket);
+            let lead = clocks.max().unwrap_or(0).saturating_sub(world.now);
+            self.fastest_clock = self.fastest_clock.max(lead);
+            self.tickets_until = self.fastest_clock + world.now;
         }
     }
 
@@ -183,6 +188,7 @@ impl Chaos<'_> {
     }
 
     fn strike(&mut self, world: &mut World, loss: &mut Loss) {
+        loss.note_clocks(world);
         let chain = &loss.first;
         loss.groups.extend(chain.groups().all().filter(|&group| {
             let voters = &chain.voters(group).expect("the group exists").hosts;
@@ -314,7 +320,7 @@ impl Chaos<'_> {
                 let is_old = self
                     .loss
                     .as_ref()
-                    .is_some_and(|loss| loss.tickets.contains(&it.ticket));
+                    .is_some_and(|loss| it.ticket.micros * 1_000 <= loss.tickets_until);
                 it.released
                     && it.verdict.is_none()
                     && (is_old || ticket.is_none_or(|own| own == it.ticket))

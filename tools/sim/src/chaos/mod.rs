@@ -586,7 +586,6 @@ impl Scenario for Chaos<'_> {
             }
             Notice::Reply(id, response) => self.reply(world, id, *response),
             Notice::OpenSource(request) => {
-                (self.loss.iter_mut()).for_each(|it| it.note_ticket(request.ticket));
                 let pause = job::spread(&mut self.rng, 20 * MILLISECOND);
                 self.later(world, pause, Alarm::Source(host, request));
             }

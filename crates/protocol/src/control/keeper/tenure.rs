@@ -37,6 +37,9 @@ pub struct StoredTenure {
     /// When the group last [lost a quorum](super::loss). It passes to every later voter.
     #[n(6)]
     pub lost: Option<StoredLossDate>,
+    /// The disk has had no part in the group before, nor kept coflows under a host list.
+    #[n(7)]
+    pub is_first: Option<bool>,
 }
 
 /// A host has one for each group that it votes in, has voted in, or has been asked to take.
@@ -189,6 +192,11 @@ impl Keeper {
             is_partial: false,
             loss: old.as_ref().and_then(|it| it.stored.loss),
             lost: old.as_ref().and_then(|it| it.stored.lost),
+            is_first: (old.is_none()
+                && self.inheritance.lists.is_none()
+                && voters.generation > 0
+                && !voters.inherits)
+                .then_some(true),
             next: Slot::default(),
         };
         // A move installs its copy on a lone voter, so one without it is all that a lost quorum has left.

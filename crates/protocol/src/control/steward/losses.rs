@@ -18,6 +18,8 @@ pub struct Losses {
     forgetful: Hosts,
     /// Those that have run since the ID was issued, and so would have any record that they had voted for.
     told_of_issue: Hosts,
+    /// The boots that have told of a loss in their promises.
+    counted: Vec<(HostId, u32)>,
     /// The latest date of a lost quorum, by the word of a keeper that has no record.
     lost_ms: Option<u64>,
     /// The last loss that any keeper has named.
@@ -35,10 +37,16 @@ impl Losses {
         if promise.has_lost_state.is_some() {
             self.set_forgetful(from, true);
         }
+        self.counted.retain(|it| it.0 != from);
+        self.counted.extend(promise.boot.map(|boot| (from, boot)));
         self.told_of_issue.retain(|it| *it != from);
         (self.told_of_issue).extend(promise.is_issued.map(|_| from));
         self.lost_ms = self.lost_ms.max(promise.lost_ms);
         self.last = self.last.max(promise.last_loss);
+    }
+
+    pub fn counted_boot(&self, keeper: HostId) -> Option<u32> {
+        Some(self.counted.iter().find(|it| it.0 == keeper)?.1)
     }
 
     pub fn set_forgetful(&mut self, keeper: HostId, is_forgetful: bool) {
