@@ -75,6 +75,7 @@ A record that has gone back was taken to lack things, and to be true in the rest
 | Give batches fates, and a drop deleted the last copy | It gives none | A batch that it lacks a fate for stays unread, unless its holder heard the verdict |
 | Let a named receiver serve any saved flow, with bytes that a forgotten reroute had replaced | A holder serves by a verdict that it heard, or a recorded reading. The record takes no new reading | Unread flows of an undecided coflow need `tagflow rescue`. Every holder of a complete coflow now writes one record, with no sync, where those of whole, unrerouted ones wrote none |
 | Count a keeper's loss as mended, if a request for a promise from before the loss reached it afterwards. The links repeat such messages to a new boot | A write names the boot whose promise its term has counted | None |
+| Lend an independent batch to a reader elsewhere. The loan was turned away and asked for again, which a tester found to spin a daemon | It lends nothing | A saved batch is read only at its holder |
 | Delete a batch by a drop that only the survivors had accepted | Its drops do not count | A dropped batch can be fetched again, and stays until the release |
 | Make members delete the flows of another ticket, which the lost quorum had chosen | They get `expired`, as with no record | Those flows wait for an operator |
 
