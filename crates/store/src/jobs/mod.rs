@@ -4,6 +4,7 @@ mod commit;
 mod compact;
 mod evacuate;
 mod mend;
+mod prime;
 mod relocate;
 mod renew;
 mod tidy;
@@ -21,6 +22,7 @@ pub use tidy::HOLE_TIDYINGS;
 pub fn run(storage: &Arc<Storage>, job: Job) {
     match job {
         Job::Write(volume, writer, cargo) => write::write(storage, volume, writer, cargo),
+        Job::Prime(volume, writer) => prime::prime(storage, volume, writer),
         Job::Commit(volume, journal, floor) => commit::commit(storage, volume, journal, floor),
         Job::Renew(volume, renewal) => renew::renew(storage, volume, renewal),
         Job::Reclaim(volume, reclaims) => tidy::reclaim(storage, volume, reclaims),

@@ -35,6 +35,12 @@ pub struct Taken {
     pub standing: Standing,
 }
 
+impl Taken {
+    pub fn bytes(&self) -> usize {
+        self.batches.iter().map(|(batch, _)| batch.bytes()).sum()
+    }
+}
+
 pub struct Load {
     pub first_piece: u64,
     /// How many records and discards are synced before its pieces are reported.

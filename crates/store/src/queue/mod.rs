@@ -49,6 +49,8 @@ const CALM: Duration = Duration::from_micros(200);
 
 pub enum Job {
     Write(VolumeId, Option<Writer>, Cargo),
+    /// With the segment to add zeros to, unless one is to be begun.
+    Prime(VolumeId, Option<Writer>),
     /// With the number below which every piece is indexed.
     Commit(VolumeId, Journal, u64),
     Renew(VolumeId, Renewal),
@@ -66,6 +68,7 @@ impl Job {
     pub fn volume(&self) -> Option<VolumeId> {
         match *self {
             Self::Write(volume, ..)
+            | Self::Prime(volume, _)
             | Self::Commit(volume, ..)
             | Self::Renew(volume, _)
             | Self::Reclaim(volume, _)
@@ -250,7 +253,8 @@ impl Queue {
     /// When the next job can start, unless a running one ends first.
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
         let commits = [self.next_commit(), self.next_catch_up()].map(|c| c.map(|(due, _)| due));
-        let has_chore = |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some();
+        let has_chore =
+            |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some() || seat.can_prime(now);
         let upkeep =
             (self.seats.iter()).flat_map(|seat| [seat.mend_due(), has_chore(seat).then_some(now)]);
         let compaction = self.next_compaction(now).map(|_| now);
@@ -325,6 +329,8 @@ impl Queue {
                 return Some(Job::Mend(volume, take(&mut seat.writers)));
             } else if let Some(renewal) = seat.renewal.take() {
                 return Some(Job::Renew(volume, renewal));
+            } else if seat.can_prime(now) {
+                return Some(Job::Prime(volume, seat.begin_priming()));
             } else if Self::can_reclaim(seat) {
                 seat.reclaiming = true;
                 return Some(Job::Reclaim(volume, take(&mut seat.reclaims)));
@@ -369,11 +375,11 @@ impl Queue {
         })?;
         let seat = &mut self.seats[volume];
         seat.writing += 1;
-        let lane = match &cargo {
-            Cargo::Fresh(taken) => taken.standing.lane,
-            Cargo::Again(_) => Lane::Bulk,
+        let (lane, bytes) = match &cargo {
+            Cargo::Fresh(taken) => (taken.standing.lane, taken.bytes()),
+            Cargo::Again(load) => (Lane::Bulk, load.memory_bytes),
         };
-        Some(Job::Write(volume, seat.take_writer(lane), cargo))
+        Some(Job::Write(volume, seat.take_writer(lane, bytes), cargo))
     }
 
     fn take_flight(&mut self, now: Instant, volume: VolumeId) -> Option<Cargo> {

@@ -9,11 +9,15 @@ use crate::journal::{Journal, Renewal};
 use crate::segment::Writer;
 use crate::segment::lane::{Lane, Standing};
 use crate::segment::pace::Pace;
+use crate::segment::primed::{self, Run};
 
 /// The pauses between attempts to mend a volume. They start afresh after a calm of [`FORGIVEN`].
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const FORGIVEN: Duration = Duration::from_secs(10);
+
+/// So many small writes of short coflows may be at a device at once.
+pub const SMALL_WRITERS: usize = 2;
 
 /// A part of a volume that can fail by itself.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +48,10 @@ pub struct Seat {
     pub standings: Vec<Standing>,
     /// For each lane, when a write of a small batch began that has not ended.
     pub writing_part: [Option<Instant>; 2],
+    /// Its small writes, whether they want another primed segment, and whether a job is writing zeros.
+    small_writes: Run,
+    lacks_primed: bool,
+    priming: bool,
     /// It had no space, and takes no write before this.
     pub retry_at: Option<Instant>,
     /// What its file system may be promised.
@@ -85,6 +93,9 @@ impl Seat {
             writing: 0,
             standings: Vec::new(),
             writing_part: [None; 2],
+            small_writes: Run::default(),
+            lacks_primed: false,
+            priming: false,
             retry_at: None,
             offer: u64::MAX,
             suspect: false,
@@ -137,7 +148,11 @@ impl Seat {
     }
 
     fn is_busy(&self) -> bool {
-        self.mending || self.renewing || self.writing > 0 || self.committing_since.is_some()
+        self.mending
+            || self.renewing
+            || self.priming
+            || self.writing > 0
+            || self.committing_since.is_some()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -156,12 +171,53 @@ impl Seat {
         self.writing - self.standings.iter().filter(is_apart).count() < self.pace.writers()
     }
 
-    /// The latest that this lane has used, or else any.
-    pub fn take_writer(&mut self, lane: Lane) -> Option<Writer> {
-        match self.writers.iter().rposition(|it| it.lane == lane) {
-            Some(at) => Some(self.writers.remove(at)),
-            None => self.writers.pop(),
+    fn wants_zeros(&self, lane: Lane, bytes: usize) -> bool {
+        lane == Lane::Short && bytes <= primed::MOST_BYTES && self.pace.is_device()
+    }
+
+    /// A primed one is for small writes only. Of the others, the latest that this lane has used comes first.
+    pub fn take_writer(&mut self, lane: Lane, bytes: usize) -> Option<Writer> {
+        let wants_zeros = self.wants_zeros(lane, bytes);
+        let suitable =
+            (self.writers.iter().zip(0..)).filter(|(it, _)| wants_zeros || it.primed_to.is_none());
+        let best = suitable
+            .map(|(it, at)| (it.primed_to.is_some(), it.lane == lane, at))
+            .max();
+        best.map(|(.., at)| self.writers.remove(at))
+    }
+
+    /// Takes back the writer that has written so many `bytes` of a lane, unless its segment has been closed.
+    pub fn return_writer(&mut self, writer: Option<Writer>, lane: Lane, bytes: usize) {
+        let is_primed = |it: &Writer| it.primed_to.is_some();
+        let was_primed = writer.as_ref().is_some_and(is_primed);
+        self.writers.extend(writer);
+        if self.wants_zeros(lane, bytes) && self.small_writes.add(Instant::now()) {
+            let count = self.writers.iter().filter(|it| is_primed(it)).count();
+            self.lacks_primed = !was_primed && count + usize::from(self.priming) < SMALL_WRITERS;
         }
+    }
+
+    pub fn can_prime(&self, now: Instant) -> bool {
+        (self.lacks_primed || self.writers.iter().any(Writer::is_running_out))
+            && !self.priming
+            && self.is_sound(now)
+    }
+
+    /// Returns the writer that needs zeros, unless a new one is wanted.
+    pub fn begin_priming(&mut self) -> Option<Writer> {
+        let at = self.writers.iter().position(Writer::is_running_out);
+        self.priming = true;
+        self.lacks_primed &= at.is_some();
+        at.map(|at| self.writers.remove(at))
+    }
+
+    /// After a failure, only a new run of small writes leads to another attempt.
+    pub fn end_priming(&mut self, writer: Option<Writer>) {
+        if writer.is_none() {
+            (self.small_writes, self.lacks_primed) = (Run::default(), false);
+        }
+        self.writers.extend(writer);
+        self.priming = false;
     }
 
     pub fn begin_batches(&mut self, now: Instant, standing: Standing, small: bool) {

@@ -102,6 +102,9 @@ pub struct State {
     pub errno: Option<Errno>,
     /// How long each block of a segment takes to write.
     pub block_time: std::time::Duration,
+    /// How many writes to segments have been of zeros alone, and how many of a frame that took new blocks.
+    pub zero_writes: u32,
+    pub appended_frames: u32,
     /// How long each read takes.
     pub read_time: std::time::Duration,
 }
@@ -190,10 +193,15 @@ pub fn has_frame_of(image: &Image, bytes: &[u8]) -> bool {
     blocks.any(|block| block[48..80] == bytes[..32])
 }
 
+/// With whether it passes for a device that is written directly.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<(Mutex<State>, Condvar)>);
+pub struct MemoryDisk(Arc<(Mutex<State>, Condvar)>, bool);
 
 impl MemoryDisk {
+    pub fn device() -> Self {
+        Self(Arc::default(), true)
+    }
+
     /// The names of its files, but for the empty one that notes how far the journal has come.
     pub fn files(&self) -> Vec<String> {
         let mut names = self.list().unwrap();
@@ -393,7 +401,7 @@ impl Disk for MemoryDisk {
     }
 
     fn is_direct(&self) -> bool {
-        false
+        self.1
     }
 }
 
@@ -457,7 +465,12 @@ impl File for MemoryFile {
         if state.cannot_overwrite && overwrites && is_hit(&self.name, "segment") {
             return Err(Errno::NOSPC.into());
         }
+        let extends = end > state.files[self.number].cached.len();
         state.allocate(self.number, start, end)?;
+        if is_hit(&self.name, "segment") {
+            state.zero_writes += u32::from(bytes.iter().all(|byte| *byte == 0));
+            state.appended_frames += u32::from(extends && bytes.starts_with(b"Tagflow1"));
+        }
         state.files[self.number].cached[start..end].copy_from_slice(bytes);
         Ok(())
     }
