@@ -4,6 +4,7 @@
 //! loses nothing that was on its way there.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use tagflow_protocol::io::Piece;
 use tagflow_protocol::{CoflowId, Ticket};
@@ -31,8 +32,16 @@ pub struct Taken {
     /// Later discards cover its pieces by their numbers.
     pub era: u64,
     pub awaits: u64,
-    pub small: bool,
+    pub begun: Begun,
+}
+
+/// A write of batches, as its volume's seat knows it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Begun {
+    pub at: Instant,
     pub standing: Standing,
+    /// Its batch was not yet worth a write of its own.
+    pub is_small: bool,
 }
 
 impl Taken {

@@ -21,7 +21,7 @@ use tagflow_protocol::{CoflowId, Ticket};
 use self::backlog::Backlog;
 use self::batch::{Batch, Shape};
 use self::changes::Changes;
-use self::load::{Cargo, Load, Taken};
+use self::load::{Begun, Cargo, Load, Taken};
 use self::placement::Placement;
 use self::roll::Roll;
 use self::seat::{Part, Seat};
@@ -376,7 +376,7 @@ impl Queue {
         let seat = &mut self.seats[volume];
         seat.writing += 1;
         let (lane, bytes) = match &cargo {
-            Cargo::Fresh(taken) => (taken.standing.lane, taken.bytes()),
+            Cargo::Fresh(taken) => (taken.begun.standing.lane, taken.bytes()),
             Cargo::Again(load) => (Lane::Bulk, load.memory_bytes),
         };
         Some(Job::Write(volume, seat.take_writer(lane, bytes), cargo))
@@ -421,7 +421,12 @@ impl Queue {
         if awaits > self.changes.taken {
             self.commit_within(Duration::ZERO);
         }
-        self.seats[volume].begin_batches(now, standing, small);
+        let begun = Begun {
+            at: now,
+            standing,
+            is_small: small,
+        };
+        self.seats[volume].begun.push(begun);
         let named = |batch: Batch| {
             let name = |ticket: &Ticket| Some((*ticket, *self.names.get(ticket)?));
             let names = batch.tickets.iter().filter_map(name).collect();
@@ -432,8 +437,7 @@ impl Queue {
             first_piece,
             era: self.era,
             awaits,
-            small,
-            standing,
+            begun,
         }))
     }
 
@@ -493,15 +497,16 @@ mod tests {
     }
 
     #[test]
-    fn a_small_write_waits_longer_for_the_last_where_syncs_are_slow() {
+    fn a_third_small_write_waits_for_the_others_and_longer_where_syncs_are_slow() {
         let (now, ms) = (Instant::now(), Duration::from_millis);
         for (sync, expected) in [(ms(0), [true, true]), (ms(4), [false, true])] {
             let (mut queue, bytes, write) = (queue(), 1, ms(0));
             (0..40).for_each(|_| (queue.seats[0].pace).learn(now, Timing { bytes, write, sync }));
-            add(&mut queue, now, 0);
-            assert!(queue.take_job(now).is_some());
-            add(&mut queue, now, 1);
-            let goes = [7, 9].map(|later| queue.next_due(now + ms(later)).is_some());
+            for index in 0..2 {
+                add(&mut queue, now, index);
+                assert!(queue.take_job(now).is_some());
+            }
+            let goes = [7, 9].map(|later| !queue.seats[0].groups(now + ms(later), Lane::Short));
             assert_eq!(goes, expected);
         }
     }

@@ -6,6 +6,7 @@ use crate::catalog::space::Reclaim;
 use crate::disk::Disk;
 use crate::error::Error;
 use crate::journal::{Journal, Renewal};
+use crate::queue::load::Begun;
 use crate::segment::Writer;
 use crate::segment::lane::{Lane, Standing};
 use crate::segment::pace::Pace;
@@ -17,7 +18,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const FORGIVEN: Duration = Duration::from_secs(10);
 
 /// So many small writes of short coflows may be at a device at once.
-pub const SMALL_WRITERS: usize = 2;
+const SMALL_WRITERS: usize = 2;
+/// A small batch waits for an earlier one's write no longer than twice what those take, or this: its thread
+/// may have lost its core.
+const GROUPING: Duration = Duration::from_micros(300);
 
 /// A part of a volume that can fail by itself.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,11 +47,9 @@ pub struct Seat {
     pub wrote_at: Option<Instant>,
     /// The segments that no write has.
     pub writers: Vec<Writer>,
-    /// The writes under way, and the standings of those that took batches.
+    /// The writes under way, and those of them that took batches.
     pub writing: usize,
-    pub standings: Vec<Standing>,
-    /// For each lane, when a write of a small batch began that has not ended.
-    pub writing_part: [Option<Instant>; 2],
+    pub begun: Vec<Begun>,
     /// Its small writes, whether they want another primed segment, and whether a job is writing zeros.
     small_writes: Run,
     lacks_primed: bool,
@@ -91,8 +93,7 @@ impl Seat {
             wrote_at: None,
             writers: Vec::new(),
             writing: 0,
-            standings: Vec::new(),
-            writing_part: [None; 2],
+            begun: Vec::new(),
             small_writes: Run::default(),
             lacks_primed: false,
             priming: false,
@@ -165,10 +166,12 @@ impl Seat {
 
     /// A batch needs no writer that is held by a write which it passes, and bulk none of the short lane's.
     pub fn has_writer_for(&self, batch: Standing) -> bool {
-        let is_apart = |write: &&Standing| {
-            batch.passes(**write) || (batch.lane, write.lane) == (Lane::Bulk, Lane::Short)
+        let is_apart = |&&Begun {
+                            standing: write, ..
+                        }: &&Begun| {
+            batch.passes(write) || (batch.lane, write.lane) == (Lane::Bulk, Lane::Short)
         };
-        self.writing - self.standings.iter().filter(is_apart).count() < self.pace.writers()
+        self.writing - self.begun.iter().filter(is_apart).count() < self.pace.writers()
     }
 
     fn wants_zeros(&self, lane: Lane, bytes: usize) -> bool {
@@ -220,17 +223,22 @@ impl Seat {
         self.priming = false;
     }
 
-    pub fn begin_batches(&mut self, now: Instant, standing: Standing, small: bool) {
-        self.standings.push(standing);
-        if small {
-            self.writing_part[standing.lane as usize] = Some(now);
-        }
+    pub fn end_batches(&mut self, write: Begun) {
+        let own = self.begun.iter().position(|it| *it == write);
+        self.begun.swap_remove(own.expect("it has begun"));
     }
 
-    pub fn end_batches(&mut self, standing: Standing, small: bool) {
-        let own = self.standings.iter().position(|it| *it == standing);
-        self.standings.swap_remove(own.expect("it has begun"));
-        self.writing_part[standing.lane as usize].take_if(|_| small);
+    /// Whether a lane's small batch waits for the writes of earlier ones, so that it shares a sync with later
+    /// ones. A device takes two of short coflows at once, since a stage's flows come in quick succession.
+    pub fn groups(&self, now: Instant, lane: Lane) -> bool {
+        let since = |write: &Begun| now.saturating_duration_since(write.at);
+        let patience = GROUPING.max(2 * self.pace.short_load);
+        let small = (self.begun.iter())
+            .filter(|it| it.is_small && it.standing.lane == lane && since(it) < patience);
+        match lane == Lane::Short && self.pace.is_device() {
+            true => small.count() >= SMALL_WRITERS,
+            false => small.count() > 0,
+        }
     }
 
     pub fn end_write(&mut self) {

@@ -140,7 +140,9 @@ fn work(storage: &Arc<Storage>) {
         let watch = queue.next_due(now).filter(|due| !queue.roll.looks_by(*due));
         let spare_until = Some(last_job + TIDY_PERIOD).filter(|until| *until > now);
         // In a trickle of writes, this spares the wake-up that would set the next batch's timer.
-        let lingered = Some(last_job + LINGER).filter(|at| *at > now && !queue.roll.looks_by(*at));
+        let trickles = (queue.backlog.lingered_at).is_some_and(|at| last_job < at + LINGER);
+        let lingered =
+            Some(last_job + LINGER).filter(|at| trickles && *at > now && !queue.roll.looks_by(*at));
         let until = [watch, spare_until, lingered].into_iter().flatten().min();
         if until.is_none() && !queue.roll.sleepers.is_empty() {
             break;
