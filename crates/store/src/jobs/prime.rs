@@ -57,6 +57,7 @@ fn add_zeros(
         return Ok(false);
     }
     let disk = &*own.disk;
+    own.way.make_way((length - start) as usize);
     match writer {
         Some(writer) => writer.prime(disk, pool, length)?,
         None => {

@@ -28,7 +28,6 @@ pub enum Cargo {
 pub struct Taken {
     /// Each with the IDs of its coflows.
     pub batches: Vec<(Batch, Vec<(Ticket, CoflowId)>)>,
-    pub first_piece: u64,
     /// Later discards cover its pieces by their numbers.
     pub era: u64,
     pub awaits: u64,
@@ -36,18 +35,16 @@ pub struct Taken {
 }
 
 /// A write of batches, as its volume's seat knows it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub struct Begun {
+    pub first_piece: u64,
     pub at: Instant,
+    pub bytes: usize,
     pub standing: Standing,
     /// Its batch was not yet worth a write of its own.
     pub is_small: bool,
-}
-
-impl Taken {
-    pub fn bytes(&self) -> usize {
-        self.batches.iter().map(|(batch, _)| batch.bytes()).sum()
-    }
+    /// The device has had all of its bytes.
+    pub is_syncing: bool,
 }
 
 pub struct Load {
@@ -76,7 +73,7 @@ pub struct Image {
 impl Load {
     pub fn new(taken: Taken) -> Self {
         let (mut images, mut tables, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut number, mut memory_bytes) = (taken.first_piece, 0);
+        let (mut number, mut memory_bytes) = (taken.begun.first_piece, 0);
         for (mut batch, names) in taken.batches {
             memory_bytes += batch.bytes();
             let (table, data_bytes) = batch.finish(taken.era);
@@ -93,7 +90,7 @@ impl Load {
             number += count;
         }
         Self {
-            first_piece: taken.first_piece,
+            first_piece: taken.begun.first_piece,
             awaits: taken.awaits,
             memory_bytes,
             images,

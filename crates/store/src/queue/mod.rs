@@ -376,7 +376,7 @@ impl Queue {
         let seat = &mut self.seats[volume];
         seat.writing += 1;
         let (lane, bytes) = match &cargo {
-            Cargo::Fresh(taken) => (taken.begun.standing.lane, taken.bytes()),
+            Cargo::Fresh(taken) => (taken.begun.standing.lane, taken.begun.bytes),
             Cargo::Again(load) => (Lane::Bulk, load.memory_bytes),
         };
         Some(Job::Write(volume, seat.take_writer(lane, bytes), cargo))
@@ -422,11 +422,14 @@ impl Queue {
             self.commit_within(Duration::ZERO);
         }
         let begun = Begun {
+            first_piece,
             at: now,
+            bytes: batches.iter().map(Batch::bytes).sum(),
+            is_syncing: false,
             standing,
             is_small: small,
         };
-        self.seats[volume].begun.push(begun);
+        self.seats[volume].begin_batches(begun);
         let named = |batch: Batch| {
             let name = |ticket: &Ticket| Some((*ticket, *self.names.get(ticket)?));
             let names = batch.tickets.iter().filter_map(name).collect();
@@ -434,7 +437,6 @@ impl Queue {
         };
         Some(Cargo::Fresh(Taken {
             batches: batches.into_iter().map(named).collect(),
-            first_piece,
             era: self.era,
             awaits,
             begun,

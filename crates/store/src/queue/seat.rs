@@ -11,11 +11,19 @@ use crate::segment::Writer;
 use crate::segment::lane::{Lane, Standing};
 use crate::segment::pace::Pace;
 use crate::segment::primed::{self, Run};
+use crate::segment::way::{PATIENCE, SLIGHT_BYTES, STREAMS};
 
 /// The pauses between attempts to mend a volume. They start afresh after a calm of [`FORGIVEN`].
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const FORGIVEN: Duration = Duration::from_secs(10);
+
+/// A disk is contended for so long after a caller has waited for it.
+const CONTENTION: Duration = Duration::from_millis(100);
+/// With so many writes under way, only the short lane passes them.
+const MOST_WRITERS: usize = 8;
+/// A device has so many more writers, so that it stays busy during their syncs.
+const SYNCERS: usize = 1;
 
 /// So many small writes of short coflows may be at a device at once.
 const SMALL_WRITERS: usize = 2;
@@ -50,6 +58,8 @@ pub struct Seat {
     /// The writes under way, and those of them that took batches.
     pub writing: usize,
     pub begun: Vec<Begun>,
+    /// When it last had a short coflow's write, or a commit that something waited for.
+    pub hurried_at: Option<Instant>,
     /// Its small writes, whether they want another primed segment, and whether a job is writing zeros.
     small_writes: Run,
     lacks_primed: bool,
@@ -94,6 +104,7 @@ impl Seat {
             writers: Vec::new(),
             writing: 0,
             begun: Vec::new(),
+            hurried_at: None,
             small_writes: Run::default(),
             lacks_primed: false,
             priming: false,
@@ -164,14 +175,34 @@ impl Seat {
         self.retry_at.is_some_and(|at| now < at)
     }
 
-    /// A batch needs no writer that is held by a write which it passes, and bulk none of the short lane's.
-    pub fn has_writer_for(&self, batch: Standing) -> bool {
-        let is_apart = |&&Begun {
-                            standing: write, ..
-                        }: &&Begun| {
-            batch.passes(write) || (batch.lane, write.lane) == (Lane::Bulk, Lane::Short)
+    /// The most that a request may have. Long ones cost a device less, so they are cut only while callers wait for it.
+    pub fn part_bytes(&self, now: Instant) -> usize {
+        let is_contended = (self.hurried_at).is_some_and(|at| now < at + CONTENTION);
+        match self.pace.is_device() && is_contended {
+            true => self.pace.part_bytes(),
+            false => usize::MAX,
+        }
+    }
+
+    /// A batch needs no writer that is held by a write which it passes, and bulk none of the short lane's. At a device it
+    /// passes any that it outranks, and starts once it would be one of the best [`STREAMS`], so that it grows until then.
+    pub fn has_writer_for(&self, now: Instant, batch: Standing) -> bool {
+        let is_device = self.pace.is_device();
+        let is_apart = |write: &&Begun| {
+            batch.passes(write.standing)
+                || (is_device && self.writing < MOST_WRITERS && batch.outranks(write.standing))
+                || (batch.lane, write.standing.lane) == (Lane::Bulk, Lane::Short)
         };
-        self.writing - self.begun.iter().filter(is_apart).count() < self.pace.writers()
+        let is_ahead = |write: &&Begun| {
+            is_device
+                && !write.is_syncing
+                && write.bytes > SLIGHT_BYTES
+                && now < write.at + PATIENCE
+                && !batch.outranks(write.standing)
+        };
+        let writers = self.pace.writers() + if is_device { SYNCERS } else { 0 };
+        self.writing - self.begun.iter().filter(is_apart).count() < writers
+            && self.begun.iter().filter(is_ahead).count() < STREAMS
     }
 
     fn wants_zeros(&self, lane: Lane, bytes: usize) -> bool {
@@ -223,9 +254,20 @@ impl Seat {
         self.priming = false;
     }
 
-    pub fn end_batches(&mut self, write: Begun) {
-        let own = self.begun.iter().position(|it| *it == write);
-        self.begun.swap_remove(own.expect("it has begun"));
+    pub fn begin_batches(&mut self, write: Begun) {
+        self.hurried_at =
+            (self.hurried_at).max((write.standing.lane == Lane::Short).then_some(write.at));
+        self.begun.push(write);
+    }
+
+    pub fn sync_batches(&mut self, first_piece: u64) {
+        for write in &mut self.begun {
+            write.is_syncing |= write.first_piece == first_piece;
+        }
+    }
+
+    pub fn end_batches(&mut self, first_piece: u64) {
+        self.begun.retain(|it| it.first_piece != first_piece);
     }
 
     /// Whether a lane's small batch waits for the writes of earlier ones, so that it shares a sync with later
