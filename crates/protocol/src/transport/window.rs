@@ -4,7 +4,7 @@
 use super::config::{Config, LATE};
 use super::paths::Paths;
 use super::unsynced::Unsynced;
-use crate::Nanos;
+use crate::{Nanos, Ticket};
 
 /// What a coflow may have granted or unsynced, however much is due of better ones.
 const KEPT_QUANTA: u64 = 5;
@@ -89,17 +89,21 @@ impl Window {
     }
 
     /// Counts bytes as unsynced. Returns whether credit may soon wait for them.
-    pub fn store(&mut self, now: Nanos, paths: &Paths, bytes: u64) -> bool {
-        self.unsynced.add(now, bytes, paths.window())
+    pub fn store(&mut self, now: Nanos, paths: &Paths, coflow: (Ticket, u64), bytes: u64) -> bool {
+        self.unsynced.add(now, coflow, bytes, paths.window())
     }
 
     pub fn is_disk_bound(&self, paths: &Paths) -> bool {
-        !self.has_disk_room(paths, 0)
+        self.granted + self.unsynced.bytes >= self.unsynced.limit(paths.window())
     }
 
-    /// For a coflow that may have so much more unsynced than others.
-    pub fn has_disk_room(&self, paths: &Paths, headroom: u64) -> bool {
-        self.granted + self.unsynced.bytes < self.unsynced.limit(paths.window()) + headroom
+    /// For a coflow with this rank at the disks, which may in any case have `headroom` more unsynced than others.
+    pub fn has_disk_room(&self, paths: &Paths, coflow: (Ticket, u64), headroom: u64) -> bool {
+        let (taken, limit) = (
+            self.granted + self.unsynced.bytes,
+            self.unsynced.limit(paths.window()),
+        );
+        taken < limit + headroom || taken < limit + self.unsynced.passed_by(coflow, limit)
     }
 
     /// Sets aside the link's time for a grant.

@@ -95,7 +95,9 @@ impl Receiver {
                 .filter(|&(due, _)| !self.window.has_room_beside(&common.paths, due))
                 .map(|(_, until)| until),
         };
-        if self.next_grant.is_some() || !self.window.has_disk_room(&common.paths, headroom) {
+        let coflow = (flow.key.ticket, flow.disk_rank(now, common));
+        if self.next_grant.is_some() || !self.window.has_disk_room(&common.paths, coflow, headroom)
+        {
             return None;
         } else if flow.is_from(common.host) {
             return Some(common.config.burst_bytes.into());
