@@ -105,6 +105,9 @@ pub struct State {
     /// How many writes to segments have been of zeros alone, and how many of a frame that took new blocks.
     pub zero_writes: u32,
     pub appended_frames: u32,
+    /// Writes of so many bytes or more to a segment wait until syncs are next held or let go, and so many are waiting.
+    pub holds_writes_from: Option<usize>,
+    pub held_writes: u32,
     /// How long each read takes.
     pub read_time: std::time::Duration,
 }
@@ -250,6 +253,7 @@ impl MemoryDisk {
     pub fn hold_syncs(&self, prefix: Option<&'static str>) {
         let mut state = self.state();
         (state.held, state.opening_is_held, state.hangs) = (prefix, false, false);
+        state.holds_writes_from = None;
         self.0.1.notify_all();
     }
 
@@ -457,6 +461,15 @@ impl File for MemoryFile {
             std::thread::sleep(block_time * (bytes.len() / BLOCK) as u32);
         }
         let mut state = self.disk.state();
+        let is_held = |state: &mut State| {
+            is_hit(&self.name, "segment")
+                && state
+                    .holds_writes_from
+                    .is_some_and(|least| bytes.len() >= least)
+        };
+        state.held_writes += 1;
+        self.disk.0.1.wait_while(&mut state, is_held);
+        state.held_writes -= 1;
         state.step()?;
         if state.journal_is_full && is_hit(&self.name, "journal") {
             return Err(Errno::NOSPC.into());
