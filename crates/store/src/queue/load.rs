@@ -41,8 +41,8 @@ pub struct Begun {
     pub at: Instant,
     pub bytes: usize,
     pub standing: Standing,
-    /// Its batch was not yet worth a write of its own.
-    pub is_small: bool,
+    /// Small batches of its lane [wait](super::seat::Seat::starts_group) for it.
+    pub starts_group: bool,
     /// The device has had all of its bytes.
     pub is_syncing: bool,
 }

@@ -427,7 +427,7 @@ impl Queue {
             bytes: batches.iter().map(Batch::bytes).sum(),
             is_syncing: false,
             standing,
-            is_small: small,
+            starts_group: small && self.seats[volume].starts_group(now, standing.lane),
         };
         self.seats[volume].begin_batches(begun);
         let named = |batch: Batch| {
@@ -499,7 +499,7 @@ mod tests {
     }
 
     #[test]
-    fn a_third_small_write_waits_for_the_others_and_longer_where_syncs_are_slow() {
+    fn a_third_small_write_waits_for_the_second_and_longer_where_syncs_are_slow() {
         let (now, ms) = (Instant::now(), Duration::from_millis);
         for (sync, expected) in [(ms(0), [true, true]), (ms(4), [false, true])] {
             let (mut queue, bytes, write) = (queue(), 1, ms(0));
@@ -508,7 +508,8 @@ mod tests {
                 add(&mut queue, now, index);
                 assert!(queue.take_job(now).is_some());
             }
-            let goes = [7, 9].map(|later| !queue.seats[0].groups(now + ms(later), Lane::Short));
+            add(&mut queue, now, 2);
+            let goes = [7, 9].map(|later| queue.next_due(now + ms(later)).is_some());
             assert_eq!(goes, expected);
         }
     }

@@ -25,8 +25,8 @@ const MOST_WRITERS: usize = 8;
 /// A device has so many more writers, so that it stays busy during their syncs.
 const SYNCERS: usize = 1;
 
-/// So many small writes of short coflows may be at a device at once.
-const SMALL_WRITERS: usize = 2;
+/// One for each small write that a device has at once.
+const PRIMED_WRITERS: usize = 2;
 /// A small batch waits for an earlier one's write no longer than twice what those take, or this: its thread
 /// may have lost its core.
 const GROUPING: Duration = Duration::from_micros(300);
@@ -227,7 +227,7 @@ impl Seat {
         self.writers.extend(writer);
         if self.wants_zeros(lane, bytes) && self.small_writes.add(Instant::now()) {
             let count = self.writers.iter().filter(|it| is_primed(it)).count();
-            self.lacks_primed = !was_primed && count + usize::from(self.priming) < SMALL_WRITERS;
+            self.lacks_primed = !was_primed && count + usize::from(self.priming) < PRIMED_WRITERS;
         }
     }
 
@@ -270,17 +270,24 @@ impl Seat {
         self.begun.retain(|it| it.first_piece != first_piece);
     }
 
-    /// Whether a lane's small batch waits for the writes of earlier ones, so that it shares a sync with later
-    /// ones. A device takes two of short coflows at once, since a stage's flows come in quick succession.
+    fn grouping(&self) -> Duration {
+        GROUPING.max(2 * self.pace.short_load)
+    }
+
+    /// Whether a small write that begins now has later ones wait for it, so that they share a sync. The first at an idle
+    /// device does not, since a short stage's few flows come in quick succession.
+    pub fn starts_group(&self, now: Instant, lane: Lane) -> bool {
+        let is_idle =
+            self.writing == 0 && (self.wrote_at).is_none_or(|at| now > at + self.grouping());
+        !(is_idle && lane == Lane::Short && self.pace.is_device())
+    }
+
+    /// Whether a lane's small batch waits for such a write.
     pub fn groups(&self, now: Instant, lane: Lane) -> bool {
-        let since = |write: &Begun| now.saturating_duration_since(write.at);
-        let patience = GROUPING.max(2 * self.pace.short_load);
-        let small = (self.begun.iter())
-            .filter(|it| it.is_small && it.standing.lane == lane && since(it) < patience);
-        match lane == Lane::Short && self.pace.is_device() {
-            true => small.count() >= SMALL_WRITERS,
-            false => small.count() > 0,
-        }
+        let holds = |it: &Begun| {
+            it.starts_group && it.standing.lane == lane && now < it.at + self.grouping()
+        };
+        self.begun.iter().any(holds)
     }
 
     pub fn end_write(&mut self) {
