@@ -421,13 +421,14 @@ impl Queue {
         if awaits > self.changes.taken {
             self.commit_within(Duration::ZERO);
         }
+        let bytes = batches.iter().map(Batch::bytes).sum();
         let begun = Begun {
             first_piece,
             at: now,
-            bytes: batches.iter().map(Batch::bytes).sum(),
+            bytes,
             is_syncing: false,
             standing,
-            starts_group: small && self.seats[volume].starts_group(now, standing.lane),
+            starts_group: small && self.seats[volume].starts_group(now, standing.lane, bytes),
         };
         self.seats[volume].begin_batches(begun);
         let named = |batch: Batch| {

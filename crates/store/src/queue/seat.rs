@@ -274,12 +274,12 @@ impl Seat {
         GROUPING.max(2 * self.pace.short_load)
     }
 
-    /// Whether a small write that begins now has later ones wait for it, so that they share a sync. The first at an idle
-    /// device does not, since a short stage's few flows come in quick succession.
-    pub fn starts_group(&self, now: Instant, lane: Lane) -> bool {
+    /// Whether a small write that begins now has later ones wait for it, so that they share a sync. A slight one at an
+    /// idle device does not, since a tiny stage's few flows come in quick succession.
+    pub fn starts_group(&self, now: Instant, lane: Lane, bytes: usize) -> bool {
         let is_idle =
             self.writing == 0 && (self.wrote_at).is_none_or(|at| now > at + self.grouping());
-        !(is_idle && lane == Lane::Short && self.pace.is_device())
+        !(is_idle && bytes <= SLIGHT_BYTES && lane == Lane::Short && self.pace.is_device())
     }
 
     /// Whether a lane's small batch waits for such a write.

@@ -18,10 +18,12 @@ pub const STREAMS: usize = 2;
 pub const PATIENCE: Duration = Duration::from_millis(100);
 /// A request up to this size holds up others for about the device's delay, and so waits for nothing.
 pub const SLIGHT_BYTES: usize = 128 << 10;
+/// A write of a short coflow up to this size lasts about as long as its sync.
+pub const BRIEF_BYTES: usize = 4 * SLIGHT_BYTES;
 
 /// The device idles during a sync. So requests wait for syncs for at most this fraction of the time, and at most
 /// [`LONGEST_WAIT`] at once.
-const WAITING_SHARE: u32 = 16;
+const WAITING_SHARE: u32 = 8;
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
 
 /// What large requests make way for.
@@ -29,7 +31,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(10);
 pub enum Passer {
     /// A write that is giving the device its requests.
     Stream(Standing),
-    /// A write that saves the last of what its coflow has brought: its sync, or all of a slight one.
+    /// A write that saves the last of what its coflow has brought: its sync, or all of a [brief](BRIEF_BYTES) one.
     End(Standing),
     /// A commit that something waits for.
     Record,
