@@ -88,7 +88,7 @@ impl Drop for Passing<'_> {
     fn drop(&mut self) {
         let mut state = self.way.state();
         let own = state.passers.iter().position(|it| *it == self.passer);
-        state.passers.swap_remove(own.expect("`pass` added it"));
+        own.map(|own| state.passers.swap_remove(own));
         let is_awaited = state.waiters > 0;
         drop(state);
         if is_awaited {
@@ -105,6 +105,11 @@ impl Way {
     pub fn pass(&self, passer: Passer) -> Passing<'_> {
         self.state().passers.push(passer);
         Passing { way: self, passer }
+    }
+
+    /// Forgets all passers, whose jobs have been [written off](crate::directory::watch::Watch::write_off).
+    pub fn clear(&self) {
+        self.state().passers.clear();
     }
 
     /// Call it before each request of a write that `began` then.
@@ -169,6 +174,14 @@ mod tests {
             [true, false, false]
         );
         assert!(!state.has_sync_before(None));
+    }
+
+    #[test]
+    fn passers_that_are_written_off_hold_up_nothing() {
+        let way = Way::default();
+        let _hung = way.pass(Passer::Record);
+        way.clear();
+        assert!(!way.state().has_sync_before(None));
     }
 
     #[test]
