@@ -1,6 +1,8 @@
 # A wide draft that its own members ended
 
-**Kept: a member that finds its steward silent does not have a keeper end a draft, until a call's timeout has passed. It has not been run at full size.**
+**Kept: a member that finds its steward silent does not have a keeper end a draft, until a call's timeout has passed. At full size a first wide stage was then admitted once, and took 11.7 s where it had taken 105.**
+
+That run had other changes too.
 
 ## The problem
 
@@ -22,4 +24,7 @@ which is just as busy. A takeover of a record keeps its ticket and its bytes. On
 A dead steward's draft now holds its members' room for up to 24 s, where it was 4. A repeat of its submission still ends it at once.
 160 daemons on four cores did not show the duel before the change, so the evidence is `a_draft_outlasts_seconds_of_its_stewards_silence_and_no_flow_moves_twice`.
 
-Once the record is written, a member can still have a busy steward replaced. That sends every share again and no byte.
+## What is left
+
+Once the record is written, a member can still have a busy steward replaced. That sends every share again and no byte. At full size members asked for that after 4.1 s, and all 200 receivers then idled for about 1.5 s.
+A keeper that hears the steward itself could send such a member back too. It must still give way for one that is really cut off, before the steward blames it.

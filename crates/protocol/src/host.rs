@@ -168,7 +168,7 @@ impl Host {
             (self.plane.port).exchange(now, &mut self.transport, usize::MAX);
             self.plane.handle_notices(now);
             self.plane.advance_stewards(now);
-            if !is_due(self) {
+            if !self.plane.port.has_requests() && !self.transport.has_events() {
                 self.cleared
                     .extend(std::iter::from_fn(|| self.plane.poll_output()));
                 return true;
