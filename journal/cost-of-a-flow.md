@@ -1,7 +1,7 @@
 # What a flow costs
 
 **Kept: a bundle holds all that one pair has of a stage, up to about 200 flows. Manifests, shares, sums and notes allocate and encode only a flow's numbers.**
-**That takes two fifths off a small flow's CPU, and little off a wide stage's time. The aim of one item for each pair, in every layer, is not met.**
+**That takes two fifths off what a flow of 36 kB costs beside its bytes, and little off a wide stage's time. The aim of one item for each pair, in every layer, is not met.**
 
 ## The problem
 
@@ -10,15 +10,15 @@ This profile is of afc680dd, on four shared Zen 4 cores, with stores in memory a
 
 | Step | µs a flow |
 |---|---|
-| Offers, grants and answers: system calls and wake-ups, with the receipt of all messages | 3.5 |
-| The transport's and the port's tables | 2.3 |
-| The control plane's datagrams: shares, the manifest and the sums, the last two to six keepers | 1.1 |
+| Offers, grants and answers: system calls and wake-ups | 1.8 |
+| The transport's and the port's tables | 2.5 |
+| The control plane's datagrams: shares, the manifest and the sums, the last two to six keepers | 1.0 |
 | The member's tables, and other control work | 2.7 |
 | The store's index, journal and snapshots | 1.4 |
 | Small writes, and deleting segments | 3.9 |
 | Parsing and cutting the manifest | 1.1 |
 | Reading the source in small pieces | 0.7 |
-| Steps of under 0.5 each | 3.5 |
+| Smaller steps | 5.1 |
 | **All** | **20.2** |
 
 Nothing stands out, and a step costs about what it touches of cold memory. Pushing one event of 100 bytes onto a queue took 0.14 µs.
@@ -69,7 +69,7 @@ So a flow of 36 kB cost 29 µs beside its bytes, and costs 17. One of 1 kB cost 
 | 714 | 53.4, 2.84 (4%) | 57.2, 3.77 (3%) | 56.0, 3.77 (5%) | 33.6, 2.89 | 29.5, 2.77 | 19.9 |
 | 715 | 44.0, 2.66 | 44.7, 3.63 | 37.2, 3.04 | 36.6, 3.03 | 30.2, 2.79 | 20.1 |
 
-Only the last seed was calm throughout. There the mean is 0.82 of 495d06da's, where the aim is 0.6, and these changes make under 2% of that. The gain on TCP is 1.2, for 1.14 times its CPU.
+Only the last seed was calm throughout. There the mean is 0.82 of 495d06da's, where the aim is 0.6, and these changes took under 2% off it. The gain on TCP is 1.2, for 1.14 times its CPU.
 **If flows cost nothing, the mean would be 0.68 of 495d06da's, the gain 1.46, and the CPU still above TCP's.** So no work on flows alone meets these aims.
 
 Simulated, one seed each: `rack` kept its mean of 486 ms and its 0.77% of control bytes, and `volleys` its figures, also behind racks' links. Control bytes under 2,000 tiny stages a second went from 3.32% to 3.36%.
@@ -79,7 +79,7 @@ Together with [first-bytes.md](first-bytes.md), this added 1,070 lines and delet
 ## What is left
 
 - **A lone stage takes 3 to 4 µs longer for each flow,** and that is what `blocks` pays for. The simulator shows no wait, so it is work done in a row. Two fifths of it remain when the client joins the flows, so those are the upload, the parse and the reads.
-  We had estimated half as much from the profile, and so worked on CPU first. Trace that stage before anything else.
+  We worked on the total CPU first, which was the wrong order.
 - The manifest is parsed whole, converted, encoded and cut, in four passes on one thread before any share leaves. The first shares could leave sooner.
 - The verdict takes 17 bytes a flow to each keeper, and in a short stage the manifest's 16 go with them. Both could be written while the bytes move.
 - The transport, the port, the member and the store still have an entry for each flow. None costs over 1.5 µs.
