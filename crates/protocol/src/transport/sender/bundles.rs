@@ -34,13 +34,16 @@ impl Bundle {
         Lineup::of_rows(Box::from_iter(self.flows.iter().map(row))).into()
     }
 
-    /// Returns whether it awaits no more.
+    /// Returns whether it awaits no more. Answers count only all together, so that a bundle which is broken
+    /// up leaves every flow on offer, and delivers none that has just been cancelled or asked for again.
     fn hear(&mut self, answer: Answer) -> bool {
-        let is_refusal = answer.1.is_empty();
-        if self.answers.iter().all(|it| it.0 != answer.0) {
+        if answer.1.is_empty() {
+            self.answers.clear();
+            return true;
+        } else if self.answers.iter().all(|it| it.0 != answer.0) {
             self.answers.push(answer);
         }
-        is_refusal || self.answers.iter().map(|it| it.1.len()).sum::<usize>() >= self.flows.len()
+        self.answers.iter().map(|it| it.1.len()).sum::<usize>() >= self.flows.len()
     }
 
     fn digest(&self, number: usize) -> Option<Digest> {

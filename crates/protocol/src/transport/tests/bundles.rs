@@ -258,3 +258,19 @@ fn a_bundle_fills_a_long_path_as_soon_as_one_flow_of_its_length_does() {
     });
     assert!(bundled <= whole * 21 / 20, "{bundled} and {whole}");
 }
+
+#[test]
+fn a_flow_that_is_cancelled_or_sent_again_after_part_of_its_bundles_answer_is_not_delivered() {
+    for is_sent_again in [false, true] {
+        let (mut net, pieces) = sent_bundle();
+        (pieces.into_iter()).for_each(|piece| save(&mut net.hosts[1], 0, piece, true));
+        pass(&mut net, (1, 0), &[3]);
+        let (flow, sender) = (net.flows[0], &mut net.hosts[0]);
+        match is_sent_again {
+            true => sender.send(0, flow),
+            false => sender.cancel(0, flow.key),
+        }
+        assert_eq!(sender.poll_event(), None);
+        assert_eq!(sender.sender.len(), 199 + usize::from(is_sent_again));
+    }
+}
