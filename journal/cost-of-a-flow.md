@@ -42,6 +42,9 @@ The order is sound too: the simulator, whose hosts take no time, ends `blocks` i
 
 Long bundles at first opened with one flow's share of the round trip, which is a single quantum. Reading the code found that. With a round trip of 1 ms, the simulated median of `blocks` was 7.7 ms, and is 7.4.
 
+At first a bundle that was broken up delivered the flows whose part of the answer had come. A cancellation then missed its flow, and panicked the sender. A tester found that at 25 Gbps.
+Our random test had missed it, and most fault scripts' links of 1 Gbps keep bundles at 64 flows. The parts now count only together.
+
 ## What each gained
 
 One program with a switch for each, with thin optimisation, on 32 virtual EPYC cores. Eight daemons ran 60 lone stages for each row, in turn. Times are medians in ms, and CPU is summed over the hosts.
