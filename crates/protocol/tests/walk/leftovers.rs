@@ -5,23 +5,13 @@ use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::*;
 
-use crate::cluster::{locate, sums_of};
+use crate::cluster::{locate, shuffle, sums_of};
 use crate::restored::{forget_all_of, lose_sources};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
 fn flows_on(w: &World, host: HostId) -> Vec<StoredFlow> {
     w.c.disks[&host].flows.values().copied().collect()
-}
-
-/// A late disk brings this copy, as a spare with no digest.
-fn bring(w: &mut World, host: HostId, found: StoredFlow) {
-    let key = found.key.with_copy(FlowKey::FIRST_SPARE);
-    let (found, sums) = (StoredFlow { key, ..found }, None);
-    w.c.disks.get_mut(&host).unwrap().flows.insert(key, found);
-    (w.c).on(host, |it, now| {
-        it.handle_found(now, StoredFlow { sums, ..found })
-    });
 }
 
 fn serves_all(w: &mut World, host: HostId) -> bool {
@@ -42,7 +32,7 @@ fn relieve_and_return(is_late: bool, meanwhile: impl FnOnce(&mut World)) -> Worl
     lose_sources(&mut w);
     meanwhile(&mut w);
     if is_late {
-        flows.into_iter().for_each(|it| bring(&mut w, R, it));
+        flows.into_iter().for_each(|it| w.bring(R, it));
     } else {
         w.c.disks.insert(R, disk);
         w.c.boot(R);
@@ -78,6 +68,24 @@ fn a_relieved_receiver_deletes_a_copy_that_the_stand_in_has_read_back() {
         let mut w = relieve_and_return(is_late, |_| {});
         assert!(flows_on(&w, R).is_empty(), "{is_late}");
         assert!(serves_all(&mut w, STAND_IN));
+    }
+}
+
+#[test]
+fn a_former_copy_that_a_late_disk_brings_goes_through_the_gate_again() {
+    for has_lost in [false, true] {
+        let mut w = after(Open, &[Reroute, Seal]);
+        w.c.sleep(5 * SECOND);
+        assert!(flows_on(&w, R).is_empty());
+        lose_sources(&mut w);
+        if has_lost {
+            w.c.replace(STAND_IN);
+        }
+        w.take(Bring(Receiver)).unwrap();
+        w.c.sleep(30 * SECOND);
+        assert!(serves_all(&mut w, STAND_IN), "{has_lost}");
+        w.c.sleep(10 * SECOND);
+        assert!(flows_on(&w, R).is_empty(), "{has_lost}");
     }
 }
 
@@ -124,7 +132,7 @@ fn a_late_disks_second_copy_keeps_no_host_in_an_open_coflow() {
             found.sums = Some(sums_of(1));
         }
         w.set_moving(R, is_moving);
-        bring(&mut w, R, found);
+        w.bring(R, found);
         w.set_moving(R, true);
         // A verdict could yet rest on a receipt for the other version.
         assert_eq!(w.may_stop(R), is_same, "{is_moving}");
@@ -144,7 +152,7 @@ fn a_late_disks_second_copy_keeps_no_host_that_has_lost_another_flow() {
         let read = locate(0, lost.key.flow.index);
         assert_eq!(w.c.refusal(R, w.id, read).code, Code::DataLost);
         let sums = Some(sums_of(version));
-        bring(&mut w, R, StoredFlow { sums, ..kept });
+        w.bring(R, StoredFlow { sums, ..kept });
         w.set_moving(R, true);
         assert!(w.may_stop(R), "{version}");
         assert_eq!(w.holders_of(kept.key.flow).len(), 2);
@@ -164,4 +172,33 @@ fn a_new_home_that_goes_on_refusing_keeps_no_other_host_from_taking_the_lot() {
         w.c.kill(R);
         assert_eq!(w.check_copies(), Ok(()));
     }
+}
+
+#[test]
+fn a_late_disks_copy_of_a_withdrawn_batch_keeps_no_host() {
+    for end in [Seal, Cancel] {
+        let mut w = after(Independent, &[Add]);
+        let withdrawn = flows_on(&w, R)[2];
+        w.saved.remove(&withdrawn.key.flow);
+        assert!(w.call(Call::Withdraw { number: 1 }));
+        w.take(end).unwrap();
+        w.bring(R, withdrawn);
+        w.set_moving(R, true);
+        assert!(w.may_stop(R), "{end:?}");
+        assert!(w.holders_of(withdrawn.key.flow).is_empty(), "{end:?}");
+    }
+}
+
+#[test]
+fn a_late_disks_copy_of_a_failed_coflows_unsaved_batch_keeps_no_host() {
+    let mut w = after(Independent, &[]);
+    w.c.kill(6);
+    w.c.files.clear();
+    let (number, batch) = (1, shuffle(&[S], &[R, 6]));
+    assert!(w.call(Call::Add { number, batch }));
+    let unsaved = flows_on(&w, R)[2];
+    w.take(Cancel).unwrap();
+    w.bring(R, unsaved);
+    w.set_moving(R, true);
+    assert!(w.may_stop(R));
 }

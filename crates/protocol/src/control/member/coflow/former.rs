@@ -59,9 +59,21 @@ impl Member {
             return;
         }
         let shelved = self.copies.shelved().map(|it| it.0);
-        for flow in BTreeSet::from_iter(shelved.filter(|it| !self.incoming.contains_key(it))) {
+        let formers = BTreeSet::from_iter(shelved.filter(|it| !self.incoming.contains_key(it)));
+        let is_complete = self.is_complete();
+        if std::mem::replace(
+            &mut self.rerouted.get_or_insert_default().was_cleared,
+            is_complete,
+        ) {
+            // A disk has brought these since. A new share has the gate hear its witnesses again.
+            if !formers.is_empty() {
+                self.tie.seek(cx.now());
+            }
+            return;
+        }
+        for flow in formers {
             let copies = self.copies.shelf(flow);
-            if self.is_complete() {
+            if is_complete {
                 net.forget(self.key_of(flow));
                 for Aside { copy, .. } in copies {
                     self.discard(cx, flow, copy);

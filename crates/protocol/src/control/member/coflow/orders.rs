@@ -59,6 +59,9 @@ impl Member {
             Watch::Loose,
         );
         self.excuse = None;
+        self.rerouted
+            .iter_mut()
+            .for_each(|it| it.was_cleared = false);
         self.vouchings.clear();
         self.seek_again();
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);

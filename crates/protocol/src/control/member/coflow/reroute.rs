@@ -27,6 +27,8 @@ pub struct Rerouted {
     /// See [`Member::former_bytes`] and [`Member::is_revived`].
     pub former_bytes: u64,
     pub revived: BTreeSet<FlowId>,
+    /// It has deleted the former copies that the gate let go, since its last share.
+    pub was_cleared: bool,
     /// The flows that have had another sender, and whether their first bytes may still be that one's.
     inherited: FxHashMap<FlowId, bool>,
 }

@@ -48,7 +48,12 @@ impl Member {
         let (flow, Some(copy)) = (found.key.with_copy(0).flow, found.whole()) else {
             return;
         };
-        self.copies.shelve(flow, Aside::new(copy, false, None));
+        match &self.batches {
+            Some(batches) if batches.is_dropped(flow.batch) => return self.discard(cx, flow, copy),
+            // Like the rest of its batch, it stays until the release and counts for nothing.
+            Some(batches) if self.failure().is_some() && !batches.is_saved(flow.batch) => return,
+            _ => self.copies.shelve(flow, Aside::new(copy, false, None)),
+        }
         self.read_shelf_again();
         self.digest_shelf(cx, flow);
         match self.copies.aside(flow) {
