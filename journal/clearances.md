@@ -15,6 +15,7 @@ We had guessed that the stand-in was at fault. But the gate was right both times
 |---|---|
 | A relieved receiver returns with an old disk, and the stand-in has lost its own | It deleted the last copy |
 | A late disk brings it the flows | It would not serve them, and could leave with them |
+| A late disk brings a rerouted receiver the former copies that it was once told to delete | It deleted them, though they were the last |
 | The keepers take seconds to choose a clearance, and its witness dies meanwhile | The last copy was deleted |
 | A record that has gone back gives a forgotten copy's ticket to another | The forgotten one was deleted with no witness |
 
@@ -22,14 +23,14 @@ We had guessed that the stand-in was at fault. But the gate was right both times
 
 **The record says where flows are expected, and never that they may go.** A host deletes saved flows only on `Cleared`. The steward whose gate heard the witnesses sends that once, if the write is chosen within the lists' shelf life. The host takes it only from the steward that last briefed it.
 
-On any other word, a host that has a whole copy in any state asks for its share again. A copy is then listed as retired, as it already was, and a receiver's relief is taken back. Both go through the gate anew. One that cannot be listed stays until the release.
+On any other word, a host that has a whole copy in any state asks for its share again. A copy is then listed as retired, as it already was, and a receiver's relief is taken back. Both go through the gate anew. One that cannot be listed stays until the release. The word to delete former copies also counts only for those that the host has then.
 
 | Option | Why not |
 |---|---|
-| Keep the later record from returning | It mends one of the five cases |
+| Keep the later record from returning | It mends one of the six cases |
 | Have a relieved receiver keep its flows on the shelf | Nothing would look for them there, so a read would still give `data_lost` |
 | Date the relief, and obey it for a while | It compares two hosts' clocks |
 
 **Cost.** A host that misses the word, or restarts just then, costs two more writes and one more read-back. The shelf life doubles each time that it is missed, up to 16 times the link's patience.
 
-**Tests.** `walk/leftovers.rs` and `a_record_that_goes_back_and_forth_deletes_no_last_copy`.
+**Tests.** The walk's steps `Revert` and `Bring`, `walk/leftovers.rs` and `a_record_that_goes_back_and_forth_deletes_no_last_copy`.

@@ -23,6 +23,7 @@ A tester found that four of five runs with two disks a host left flows under mad
 | Borrowed flows | A loan's ticket looked like that of a coflow which its borrower had admitted. Its ID was kept only if the host knew of the loan when it ended | **A loan shows by its ticket, and ends with its boot.** It needs no record and no keeper, so the list of ended loans is gone |
 | A second copy | Keepers know no copy by its ticket, and a late disk brought flows without their IDs | **A disk that brings flows brings their names,** from its journal or its frames, in the same commit |
 | A second copy of a flow on the same host | Only in a failed coflow did it not withhold the host's sum | **A copy that is lost, has the bytes of the one that counts, or lies beside a proved one keeps no host** |
+| A flow of a batch that was dropped, or unsaved at a failure | A late disk's copy went on the shelf like any other | It is deleted, or counts for nothing, like the rest of its batch |
 
 We rejected having keepers match a copy's ticket against their tombstones. Its host and salt would match another coflow's about once in 20,000 tries among 200,000 tombstones of one host, and that would delete flows.
 

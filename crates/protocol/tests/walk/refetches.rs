@@ -233,3 +233,44 @@ fn a_sender_that_lacks_a_saved_sources_terms_has_them_again_before_the_receivers
         }
     }
 }
+
+#[test]
+fn a_missing_source_fails_its_coflow_once_the_receivers_disk_is_given_up() {
+    let mut w = after(Open, &[]);
+    w.c.files.insert(format!("data-{S}"), None);
+    w.take(Unmount(Receiver)).unwrap();
+    w.c.sleep(10 * SECOND);
+    assert_eq!(w.c.ok(0, w.id, Call::Status).verdict, None);
+    let waiter = w.c.start(0, w.id, Call::Wait);
+    w.c.sleep(SECOND);
+    (w.c).on(R, |it, _| it.consult_on_disks(Box::new(|_| None)));
+    w.c.sleep(35 * SECOND);
+    let answer = w.c.take_reply(waiter);
+    let Some(Response::Status(status)) = answer else {
+        panic!("{answer:?}")
+    };
+    assert!(matches!(status.verdict, Some(Verdict::Failed(it)) if it.code == Code::SourceMissing));
+}
+
+#[test]
+fn a_read_anywhere_ends_though_two_holders_find_its_flow_lost_at_different_times() {
+    for offset in (0..8).map(|it| it * SECOND / 2) {
+        let mut w = after(TwoCopies, &[]);
+        let (heir, path) = (w.find(Heir).unwrap(), format!("data-{S}"));
+        w.c.files.insert(path.clone(), Some(1));
+        w.c.queued.insert(path, 3 * SECOND);
+        w.c.replace(R);
+        w.c.kill(heir);
+        w.c.caller.loan = Some(1);
+        let (flows, in_order) = (Run::cover(w.saved.first().copied()), true);
+        let reader = (5..8).find(|&it| it != heir).unwrap();
+        w.c.start(reader, w.id, Call::Borrow { flows, in_order });
+        let read = w.c.start(reader, w.id, locate(0, 0));
+        w.c.sleep(offset);
+        w.c.replace(heir);
+        w.c.sleep(30 * SECOND);
+        let answer = w.c.take_reply(read);
+        let is_refused = matches!(&answer, Some(Response::Error(it)) if it.code == Code::DataLost);
+        assert!(is_refused, "{offset}: {answer:?}");
+    }
+}

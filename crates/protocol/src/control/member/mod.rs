@@ -226,6 +226,7 @@ impl Members {
         member.ask_ages(cx);
         member.tell_debt(cx);
         member.tell_sums(cx);
+        member.retract_doubt(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));

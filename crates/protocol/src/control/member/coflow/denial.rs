@@ -15,7 +15,10 @@ use crate::control::message::{Shortage, ToSteward, Whereabouts};
 use crate::control::shares::routes::wrong_host;
 use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{FlowId, HostId, Nanos, Run};
+use crate::{FlowId, HostId, Nanos, Run, Ticket};
+
+/// Longer than a request to the sources, a proof and a search take together.
+const PATIENCES_PER_REFUSAL: u64 = 16;
 
 #[derive(Default)]
 pub struct Denials {
@@ -24,6 +27,8 @@ pub struct Denials {
     asked: BTreeMap<FlowId, Option<Error>>,
     question: u64,
     borrowers: BTreeMap<FlowId, Borrower>,
+    /// What each loan was last refused with, and until when that stands while the flow is looked for afresh.
+    told: BTreeMap<(FlowId, Ticket), (Error, Nanos)>,
     /// The borrowers that have just come.
     new: Vec<FlowId>,
     /// The flows that have come with wrong bytes since the verdict.
@@ -248,7 +253,7 @@ impl Member {
             .and_then(|it| it.borrowers.get_mut(&flow))
             && it.answer.is_none()
         {
-            // It asks several times meanwhile, and needs the answers of all holders in one turn.
+            // It asks several times meanwhile.
             (it.answer, it.until) = (Some(error.clone()), cx.now() + cx.link().patience());
         }
     }
@@ -278,11 +283,30 @@ impl Member {
     pub(super) fn forget_borrowers(&mut self, cx: &Context) {
         if let Some(denials) = &mut self.denials {
             denials.borrowers.retain(|_, it| cx.now() < it.until);
+            denials.told.retain(|_, it| cx.now() < it.1);
         }
     }
 
-    /// What to tell a borrower of a flow that cannot be served now. [`Self::tend_denials`] must follow.
-    pub fn tell_borrower(&mut self, cx: &Context, flow: FlowId) -> Shortage {
+    /// What to tell a loan of a flow that cannot be served now. [`Self::tend_denials`] must follow.
+    ///
+    /// Its read ends only once every holder refuses in one turn, and each finds its refusal at its own time.
+    pub fn tell_loan(&mut self, cx: &Context, flow: FlowId, loan: Ticket) -> Shortage {
+        let shortage = self.tell_borrower(cx, flow);
+        let told = &mut self.denials.get_or_insert_default().told;
+        match (&shortage, told.get(&(flow, loan))) {
+            (Shortage::Lasting(error), _) => {
+                let until = cx.now() + PATIENCES_PER_REFUSAL * cx.link().patience();
+                told.insert((flow, loan), (error.clone(), until));
+            }
+            (Shortage::Passing, Some((error, until))) if cx.now() < *until => {
+                return Shortage::Lasting(error.clone());
+            }
+            (Shortage::Passing, _) => {}
+        }
+        shortage
+    }
+
+    fn tell_borrower(&mut self, cx: &Context, flow: FlowId) -> Shortage {
         let doubt = self.doubt(cx);
         if !self.incoming.contains_key(&flow) {
             let message = format!("host {} has no former copy of the flow", cx.host());

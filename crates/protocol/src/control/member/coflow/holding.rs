@@ -240,13 +240,15 @@ impl Member {
         &mut self,
         cx: &mut Context,
         flow: FlowId,
-        is_loan: bool,
+        loan: Option<Ticket>,
     ) -> Availability {
-        if is_loan && self.goes_by_readings() {
+        let Some(loan) = loan else {
+            return self.availability(cx, flow);
+        };
+        if self.goes_by_readings() {
             return self.availability_as_read(cx, flow);
         }
         match self.availability(cx, flow) {
-            other if !is_loan => other,
             Availability::Now(
                 key,
                 FlowMeta {
@@ -261,10 +263,10 @@ impl Member {
                 },
             ),
             Availability::Lacking(Shortage::Passing) => {
-                Availability::Lacking(self.tell_borrower(cx, flow))
+                Availability::Lacking(self.tell_loan(cx, flow, loan))
             }
             Availability::Later if self.failure().is_some() && self.copy_of(flow).is_none() => {
-                Availability::Lacking(self.tell_borrower(cx, flow))
+                Availability::Lacking(self.tell_loan(cx, flow, loan))
             }
             other => other,
         }

@@ -124,6 +124,8 @@ pub struct Member {
     reported_sum: Option<Digest>,
     /// Whether the steward takes it to be reading flows back, once that has mattered.
     told_reading: Option<bool>,
+    /// Its last report said that a disk may yet bring flows.
+    told_doubt: bool,
     report_at: Option<Nanos>,
     /// A client wants the next report, so it is worth looking at every flow for a holdup.
     pub polled: bool,
@@ -189,6 +191,7 @@ impl Member {
             reported: None,
             reported_sum: None,
             told_reading: None,
+            told_doubt: false,
             report_at: None,
             polled: false,
             fetch_at: None,

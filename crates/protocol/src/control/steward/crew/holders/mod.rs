@@ -93,7 +93,7 @@ pub struct Holders {
     awaits_disks_until: Nanos,
     /// When to ask such a place again.
     relays_due_at: Option<Nanos>,
-    /// The silent places that may yet stand in for a missing source.
+    /// The silent places that may yet stand in for a missing source or a silent sender.
     awaited: BTreeSet<Place>,
     /// The receivers for which the last such search has found some flow nowhere.
     unrelayed: BTreeSet<HostId>,
