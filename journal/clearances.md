@@ -31,6 +31,8 @@ On any other word, a host that has a whole copy in any state asks for its share 
 | Have a relieved receiver keep its flows on the shelf | Nothing would look for them there, so a read would still give `data_lost` |
 | Date the relief, and obey it for a while | It compares two hosts' clocks |
 
+**Wrong guess.** At first every request for a share named a flow. Seed 1,000,700,098 of the soak had such a request cross the host's clearance, so its lot was fetched again. A host now names one only once it has been told that the record lacks it.
+
 **Cost.** A host that misses the word, or restarts just then, costs two more writes and one more read-back. The shelf life doubles each time that it is missed, up to 16 times the link's patience.
 
 **Tests.** The walk's steps `Revert` and `Bring`, `walk/leftovers.rs` and `a_record_that_goes_back_and_forth_deletes_no_last_copy`.

@@ -274,3 +274,16 @@ fn a_read_anywhere_ends_though_two_holders_find_its_flow_lost_at_different_times
         assert!(is_refused, "{offset}: {answer:?}");
     }
 }
+
+#[test]
+fn a_read_does_not_wait_for_a_sender_that_has_left_the_cluster() {
+    let mut w = after(Complete, &[]);
+    w.c.kill(S);
+    w.c.list = (0..3).collect();
+    w.c.propose(control::membership::Change::Leave(S));
+    w.c.replace(R);
+    w.c.sleep(2 * SECOND);
+    let start = w.c.now;
+    assert_eq!(w.c.refusal(R, w.id, locate(0, 0)).code, Code::DataLost);
+    assert!(w.c.now - start < 5 * SECOND, "it has waited");
+}

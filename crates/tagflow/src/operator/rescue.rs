@@ -6,16 +6,18 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tagflow_api::{CoflowId, Digest};
 use tagflow_daemon::config::Config;
 use tagflow_measure::report::bytes;
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{FlowId, Ticket};
-use tagflow_store::{Rescue, RescueError};
+use tagflow_store::{Error, Rescue, RescueError};
 use tempfile::NamedTempFile;
 
 use crate::output::plain;
+
+const MOST_READINGS: u32 = 5;
 
 const UNCONFIRMED: &str = "These flows are unconfirmed: no record shows that their coflows were admitted, completed \
     or have no other flows, or that a sender did not send another version later.";
@@ -44,7 +46,7 @@ pub fn run(mut args: Args) -> Result<()> {
         let config = Config::load(&args.config)?;
         args.directories.extend(config.storage.dir.iter().cloned());
     }
-    let rescue = Rescue::open(&args.directories)?;
+    let rescue = open(&args.directories)?;
     for damage in rescue.damage() {
         eprintln!("warning: {}", plain(damage));
     }
@@ -70,6 +72,20 @@ pub fn run(mut args: Args) -> Result<()> {
             Ok(())
         }
     }
+}
+
+/// A running daemon may rewrite its journal or free a segment in the middle of a reading.
+fn open(directories: &[PathBuf]) -> Result<Rescue> {
+    let mut opened = Rescue::open(directories);
+    for _ in 1..MOST_READINGS {
+        opened = opened.or_else(|_| Rescue::open(directories));
+    }
+    opened.map_err(|error| match error {
+        Error::Io { .. } => {
+            anyhow!("{error}. If a daemon runs on these directories, stop it and try again")
+        }
+        other => other.into(),
+    })
 }
 
 fn list(coflows: &BTreeMap<String, Flows>) {

@@ -182,7 +182,7 @@ impl Front {
 
 impl Control {
     pub(super) fn rejoin(&mut self, id: CoflowId, ticket: Ticket) {
-        let op = Op::Rejoin(ticket, self.members.sample(ticket));
+        let op = Op::Rejoin(ticket, self.members.unlisted_flow(ticket));
         self.start_call(id, own_caller(), op, Origin::Member(ticket));
     }
 

@@ -10,7 +10,7 @@ use crate::io::Output;
 use crate::request::{Code, Error};
 use crate::step::Step;
 use crate::transport::Port;
-use crate::{CoflowId, FlowKey, HostId, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, HostId, Ticket};
 
 impl Members {
     pub fn handle(
@@ -34,7 +34,7 @@ impl Members {
                 self.leave_for(cx, net, ticket, &moved_away(cx))
             }
             ToMember::Cleared | ToMember::Dropped => match self.id_of(ticket) {
-                Some(id) if self.sample(ticket).is_some() => self.ask_under(cx, id, ticket),
+                Some(id) if self.sample(ticket).is_some() => self.ask_to_be_listed(cx, id, ticket),
                 _ => self.leave_for(cx, net, ticket, &moved_away(cx)),
             },
             ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
@@ -135,7 +135,7 @@ impl Members {
         Step::Shared.log(brief.id);
         self.name(cx, ticket, brief.id);
         if brief.role == Some(Role::Relieved) && self.sample(ticket).is_some() {
-            return self.ask_under(cx, brief.id, ticket);
+            return self.ask_to_be_listed(cx, brief.id, ticket);
         }
         let holds_flows = self
             .members
@@ -181,6 +181,17 @@ impl Members {
 
             member.join(cx, all, net, brief, share)
         });
+    }
+
+    fn ask_to_be_listed(&mut self, cx: &mut Context, id: CoflowId, ticket: Ticket) {
+        self.ask_under(cx, id, ticket);
+        self.enrol(cx, id, ticket).is_unlisted = true;
+    }
+
+    /// A flow that it has, if it has been told that the record lacks that. An earlier claim could cross its clearance.
+    pub fn unlisted_flow(&self, ticket: Ticket) -> Option<FlowId> {
+        self.members.get(&ticket).filter(|it| it.is_unlisted)?;
+        self.sample(ticket)
     }
 
     /// Leaves a released coflow, and all its copies.

@@ -74,6 +74,8 @@ pub struct Member {
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
+    /// Since its last share, it has been told that the record has no place for the flows that it has.
+    pub is_unlisted: bool,
     /// Its disks may have flows that a restored record does not name.
     may_have_forgotten_flows: bool,
     pub remembrance: Remembrance,
@@ -154,6 +156,7 @@ impl Member {
             derived_from: None,
             loan: None,
             is_relieved: false,
+            is_unlisted: false,
             may_have_forgotten_flows: false,
             remembrance: Remembrance::default(),
             excuse: None,

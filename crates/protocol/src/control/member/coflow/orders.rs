@@ -58,7 +58,7 @@ impl Member {
             Some(brief.ballot.host),
             Watch::Loose,
         );
-        self.excuse = None;
+        (self.excuse, self.is_unlisted) = (None, false);
         self.rerouted
             .iter_mut()
             .for_each(|it| it.was_cleared = false);
