@@ -105,6 +105,8 @@ The day of refusals is therefore a day of running time. A record also names the 
 
 The keepers get the same messages at the same readings of both their clocks. A longer wait is beaten by slower clocks. So only to refuse clients' own IDs in that group for good would do, and with them any issued ID whose keepers restart before its submission. That would break programs that follow 0.6.0's documents, after one restore and for ever, so it is not built.
 
+One option is untried: to date the loss no earlier than the latest time that a survivor has stored. It would refuse the known issue's test for a finite time, and every own ID for longer after a clock that was fast. The two runs above need survivors that are as old as the slow clocks.
+
 The same pair shows why a submission cannot always get `expired`. An ID below the mark is a released one under clocks that went back, or a new one after clocks that were fast. `conflict` is true of both, so the guarantees now say that.
 
 ## A group with no voter left

@@ -37,6 +37,8 @@ Two excuses were added after false alarms:
 | With the first fixes | 5,001,000,000 | 6 of 1,000 | 1 read of replaced bytes, and 1 `data_lost` beside a copy that nothing could prove |
 | With the next | 5,001,000,000 | 9 of 2,500 | None |
 | With refilled groups | 5,002,000,000 | 5 of 2,000 | 1 verdict that was given again, 1 such `data_lost`, and 1 failure told in place of a saved flow |
+| With counted promises | 5,003,000,000 | 4, in a run that was stopped after about 1,200 | None |
+| With no loans | 5,004,000,000 | 1 of 1,000 | 1 flow that was stored twice |
 
 [lost-quorums.md](lost-quorums.md#what-a-surviving-record-may-not-do) has the rules. Three kinds of wait were the product's: a reader at a relieved receiver, one at a holder whose record is gone, and a holder that had asked another too early.
 
@@ -56,6 +58,7 @@ Seeds move with any change of the packet stream, so these hold only near the com
 | 5001000890, 5001002052 | Both holders lack a flow. Each tells a borrower so for only one patience, out of phase, so the loan never ends |
 | 5003001094 | Two holders have copies that neither can prove. Each answers `unavailable`, and names the other |
 | 5003000463 | Before its loss, a reroute of a receiver that has handed its flows over is refused. The checker does not allow for that |
+| 5004000045 | A saved flow is stored a second time after the loss, with no deletion between. Not traced |
 | 5001002324 | Holders lack different flows, whose source has changed. Each rests on the sender's answer, and asks again only when another has all |
 | 3000700241, with no lost quorum | A source is missing before the verdict, and the search takes stock without end |
 | 5002001736 | The lost quorum had let a leaving receiver give its flows up, and the surviving record has the flows sent again. The check of P3 does not allow for that |

@@ -71,12 +71,18 @@ fn a_coflow_that_only_a_wiped_quorum_had_is_not_denied() {
 /// Its flows are served either way.
 #[test]
 fn a_verdict_is_settled_within_a_second_however_often_it_is_asked_for() {
-    for (calls, expected) in [(0, CONFLICT), (10, Ok(Some(Verdict::Complete)))] {
+    let complete = Ok(Some(Verdict::Complete));
+    for (is_heard, calls, expected) in [
+        (false, 0, CONFLICT),
+        (true, 0, CONFLICT),
+        (true, 10, complete),
+    ] {
         let mut cluster = Cluster::new(3);
         let id = cluster.submit(1, shuffle(&[0, 1], &[2]));
         cluster.ok(1, id, Call::Wait);
-        // The receiver hears the verdict.
-        cluster.sleep(10 * MILLISECOND);
+        if is_heard {
+            cluster.sleep(10 * MILLISECOND);
+        }
         for _ in 0..calls {
             cluster.ok(1, id, Call::Status);
             cluster.sleep(90 * MILLISECOND);
@@ -85,8 +91,13 @@ fn a_verdict_is_settled_within_a_second_however_often_it_is_asked_for() {
         cluster.sleep(2_000 * SECOND);
         assert_eq!(ask(&mut cluster, 2, &[id], Call::Status), [expected]);
         assert_eq!(cluster.stored_bytes(2), 2 * FLOW_BYTES);
-        let read = cluster.call(2, id, locate(0, 0));
-        assert!(matches!(read, Response::Located { .. }), "{read:?}");
+        match cluster.call(2, id, locate(0, 0)) {
+            Response::Located(_) if is_heard => {}
+            Response::Error(error) if !is_heard && error.code == Code::Conflict => {
+                assert!(error.message.contains("tagflow rescue"), "{error}")
+            }
+            other => panic!("{other:?}"),
+        }
     }
 }
 
@@ -120,6 +131,9 @@ fn an_id_that_was_dated_past_the_recovery_is_not_admitted_twice() {
     assert_eq!(ask(&mut cluster, 0, &ids, open()), [Ok(None), Ok(None)]);
     wipe_quorum(&mut cluster);
     assert_eq!(ask(&mut cluster, 2, &ids, open()), [CONFLICT; 2]);
+    set_clocks(&mut cluster, 25 * HOUR_MS);
+    assert_eq!(ask(&mut cluster, 2, &ids, open()), [CONFLICT; 2]);
+    set_clocks(&mut cluster, 0);
     cluster.sleep(25 * 3_600 * SECOND);
     for _ in 0..2 {
         assert_eq!(ask(&mut cluster, 2, &ids, open()), [CONFLICT; 2]);
@@ -217,7 +231,7 @@ fn the_ids_that_a_host_issues_after_its_keepers_restart_are_admitted() {
             let id = issue(&mut cluster, 3);
             let answer = ask(&mut cluster, 3, &[id], open()).remove(0);
             assert!(
-                answer == Ok(None) || !admitted.contains(&turn),
+                answer == Ok(None) || (answer == CONFLICT && !admitted.contains(&turn)),
                 "{answer:?}"
             );
         }

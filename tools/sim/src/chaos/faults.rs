@@ -67,7 +67,6 @@ impl Chaos<'_> {
             }
             Fault::Reconnect => world.faults.cuts.clone_from(&self.cut_links),
             Fault::Clock { host, offset_ms } => {
-                self.loss.iter_mut().for_each(|it| it.note_clocks(world));
                 self.wild_clocks |= offset_ms.abs() > 23 * 3_600_000;
                 world.node_mut(host).clock_offset = offset_ms * MILLISECOND as i64;
             }

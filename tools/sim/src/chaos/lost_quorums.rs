@@ -51,9 +51,8 @@ pub struct Loss {
     is_isolating: bool,
     /// Those that have lost a quorum.
     groups: BTreeSet<GroupId>,
-    /// The furthest that a clock has been ahead of the run's time, and so the latest date of a ticket from before the loss.
-    fastest_clock: Nanos,
-    tickets_until: Nanos,
+    /// The tickets that were drafted before the loss.
+    drafts: BTreeSet<(CoflowId, Ticket)>,
     /// When the other faults are healed.
     calm_at: Nanos,
     accept_at: Nanos,
@@ -71,13 +70,10 @@ impl Loss {
         !self.groups.is_empty() && self.victims.contains(&(host, Fate::Restored))
     }
 
-    /// A host's clock is about to be set, or the quorum to be lost.
-    pub fn note_clocks(&mut self, world: &World) {
-        let clocks = world.nodes.iter().map(|it| it.unix_nanos(world.now));
+    /// Some host works for this ticket of the ID.
+    pub fn note_draft(&mut self, id: CoflowId, ticket: Ticket) {
         if self.groups.is_empty() {
-            let lead = clocks.max().unwrap_or(0).saturating_sub(world.now);
-            self.fastest_clock = self.fastest_clock.max(lead);
-            self.tickets_until = self.fastest_clock + world.now;
+            self.drafts.insert((id, ticket));
         }
     }
 
@@ -188,7 +184,9 @@ impl Chaos<'_> {
     }
 
     fn strike(&mut self, world: &mut World, loss: &mut Loss) {
-        loss.note_clocks(world);
+        for (&ticket, &id) in world.nodes.iter().flat_map(|it| &it.disk.image.names) {
+            loss.note_draft(id, ticket);
+        }
         let chain = &loss.first;
         loss.groups.extend(chain.groups().all().filter(|&group| {
             let voters = &chain.voters(group).expect("the group exists").hosts;
@@ -320,7 +318,7 @@ impl Chaos<'_> {
                 let is_old = self
                     .loss
                     .as_ref()
-                    .is_some_and(|loss| it.ticket.micros * 1_000 <= loss.tickets_until);
+                    .is_some_and(|loss| loss.drafts.contains(&(id, it.ticket)));
                 it.released
                     && it.verdict.is_none()
                     && (is_old || ticket.is_none_or(|own| own == it.ticket))

@@ -586,6 +586,10 @@ impl Scenario for Chaos<'_> {
             }
             Notice::Reply(id, response) => self.reply(world, id, *response),
             Notice::OpenSource(request) => {
+                let job = self.jobs.get(shuffle::entry_of(&request.source).0);
+                if let Some((loss, job)) = self.loss.as_mut().zip(job) {
+                    loss.note_draft(job.id, request.ticket);
+                }
                 let pause = job::spread(&mut self.rng, 20 * MILLISECOND);
                 self.later(world, pause, Alarm::Source(host, request));
             }
