@@ -77,6 +77,8 @@ The smallest quarter lost 0.5 ms on the device. So bulk now waits for an eighth 
 - **Skipping the syncs in the middle of a coflow,** as an unsafe bound, gained nothing beyond the noise of a busy machine.
 - **Credit by rank** changes nothing in the simulator, whose disk frees bytes evenly. A real one frees up to 8 MiB at a time.
 
+The switches of these runs are patches in 15e2c9e4, which 71cc1be7 removes.
+
 ## What stands in the way
 
 The smallest quarter takes 7 ms with no disk at all, and 9 with one. The rest of the gap to memory is the device's rate, which only overwrites raise here, and this case releases nothing to overwrite.
