@@ -12,7 +12,7 @@ A copy's state was which of nine collections held it, and sixteen files reached 
 | One enum for each flow | A late disk can bring any number of copies of it |
 | A set for each state, behind methods | That is the old design with longer names. Counts in one table answer the same questions at once |
 
-The module has about 500 lines, and its callers lost about 330. The control tests and the walk of three steps passed unchanged, with the audit on.
+The change adds 803 lines, of which the module has 524, and deletes 485. The control tests and the walk of three steps passed unchanged, with the audit on.
 
 ## Leftovers
 

@@ -23,4 +23,4 @@ A table that was found so has lost its checksum. Each piece still has its own, a
 
 **A test that was wrong.** The old one wiped the first 512 bytes of a frame with three flows of 100 bytes, and wanted two served. All their bytes and the table were in that sector. Its replacement wants exactly the flows whose bytes were not wiped, in four layouts.
 
-**Cost.** A start tries up to two million positions after a torn header. About 190 lines.
+**Cost.** A start tries up to two million positions after a torn header. About 200 lines.

@@ -23,7 +23,7 @@
 **Second fix.** The sender keeps the terms that acknowledgements bring, and stores them when the batch is saved, if they make its sum (`source/terms.rs`). A saved batch's source is now opened as after a verdict, so all the proofs apply to it. The other receivers' terms remain for a sender that has lost its own, or lacked an acknowledgement at the saving. About 100 lines.
 
 **Third fix.** A sender that had lost its disk, missed an acknowledgement or saved the batch under 0.6.0 stayed without the terms, so the loss of two receivers months later was enough. It now asks the flows' holders a second after it finds that it lacks any, and again at doubling pauses (`member/coflow/saved_terms.rs`).
-The steward only passes the question on, and the answers count only if they make the source's sum. A question covers 4,096 flows. With no fault nothing is sent. About 190 lines.
+The steward only passes the question on, and the answers count only if they make the source's sum. A question covers 4,096 flows. About 220 lines.
 
 **What nothing can prove.** A flow of a changed source, once its receiver, its sender and the receiver of a changed part have all lost their disks before the sender could ask again. The read is refused with `data_lost` until the source is put right, and nothing is deleted.
 
