@@ -95,6 +95,11 @@ not shown to be right.**
 So on noisy machines the order of work is: credit that late hosts cannot hold up, spare receivers, and a first stage's sessions and
 admission. On fast links the processors' cost comes first, which these slow links hide: [a stage's](cost-of-a-stage.md), and a byte's.
 
+## The second run
+
+The question: are a first wide stage's repeated admissions gone on real machines, and does setting late senders' credit apart
+end the idle links? Both were only shown in simulation.
+
 ## Mistakes
 
 - The first two streams were void. Machines worked out their own start time, and some chose another.
