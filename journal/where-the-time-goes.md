@@ -1,7 +1,7 @@
 # Where the time goes
 
-**At full size the machines mostly wait, and the tail is a few slow machines.** The stream takes 6.5 times its limit at the
-customer's rate. A first wide stage is admitted eight times over, and takes 45 times its limit.
+**At full size the machines mostly wait, and the tail is a few slow machines.** At the customer's rate the stream took 6.5 times its limit,
+and a first wide stage 45 times, since it was admitted eight times over. [After the first changes](#the-second-run), on calmer machines, they took 4 and 5 times.
 
 ## The question for many machines
 
@@ -99,6 +99,34 @@ admission. On fast links the processors' cost comes first, which these slow link
 
 The question: are a first wide stage's repeated admissions gone on real machines, and does setting late senders' credit apart
 end the idle links? Both were only shown in simulation.
+
+The same workloads ran on 66c16899, built without LTO. It has a steward's linear work, drafts that are left alone, larger bundles, and
+[late senders' credit](late-senders.md) set apart. **These were other machines, and calmer:** 3 to 7% of their time was stolen, against 12 to 19%. So the
+gains are not the code's alone. Every byte of all four runs was read back and was right. The limits are the first run's.
+
+| Run | Mean before, ms | After | Over the limit | Median; slowest 1% | Saved: half, 90%, last |
+|---|---|---|---|---|---|
+| 60,000 an hour | 227 | 139 | 4.0 | 32; 2,262 | |
+| Up to 8 senders | 70 | 39 | 7.4 | 27; 171 | 18, 19, 19 |
+| 9 to 100 | 358 | 188 | 5.0 | 104; 1,079 | 62, 84, 96 |
+| 101 to 1,000 | 3,635 | 2,474 | 3.2 | 1,206; 9,871 | 854, 916, 1,189 |
+| 400,000 an hour | Over 2,677 | Over 846 | Over 29 | 78; 23,198 | |
+| One of 4,050 by 200 | 10,353 | 9,246 | 5.9 | | 7,152, 7,181, 9,217 |
+| The same, with no sessions | 104,600 | 11,671 | 5.0 | | 7,982, 8,531, 11,642 |
+
+| Machines, in percent | Daemons | Other | Stolen | Idle | Queued | Disk | Link |
+|---|---|---|---|---|---|---|---|
+| 60,000 an hour: receivers | 7 | 14 | 4 | 76 | 15 | 21 | 14 |
+| 400,000 an hour: receivers | 17 | 32 | 6 | 45 | 40 | 51 | 36 |
+| 400,000 an hour: the busiest receiver's | 21 | 16 | 55 | 8 | 68 | 71 | 11 |
+| Wide: receivers | 14 | 26 | 5 | 56 | 28 | 34 | 12 |
+
+- **The collapse is gone.** The first wide stage was admitted once, and no byte was saved twice. Its receivers' daemons took 1.9 times the CPU of the next stage's, up to the 90% mark.
+- **At 400,000 an hour nothing failed,** but 4 of 1,683 stages ended only after the 55 s that the run watched. One machine, with 55% of its time stolen, was the last in 72 stages. For the median stage of
+  over 100 senders, 90% of the receivers had saved at 2.8 s, and the last at 17.7. **The tail is now five sixths of such a stage,** and only spare receivers can end it.
+- **The wide stage hardly gained, so late senders were not its main cause.** Its steward needed 3.9 s to reach all senders, and at 4.1 s members asked all six keepers to take over. The links peaked at 180 of 800 Mbit/s, and
+  were nearly idle from 5.7 s. Then 90% of the receivers ended between 7.0 and 7.2 s, so they all waited for one thing, which the steps do not name. The last, on a slow machine with 2.9 times the mean bytes, took 2 s more. 7% of the grants lapsed, and 28% were returned.
+- **No case is within twice its limit.** In the way are the tail, a steward's sessions with thousands of senders, and the cause of the wide stage's low rate, which is still unknown.
 
 ## Mistakes
 
