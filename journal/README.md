@@ -54,6 +54,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
 | | [store-lanes.md](store-lanes.md) | A lane at the disk for short coflows |
 | | [store-reuse.md](store-reuse.md) | Overwriting freed segments safely |
+| | [short-writes.md](short-writes.md) | What a short write costs, and zeros ahead of it |
+| | [order-at-a-disk.md](order-at-a-disk.md) | Rank order at a real disk, and why the device's rate counts for more |
 | | [lost-headers.md](lost-headers.md) | A lost header costs only the bytes that were lost with it |
 | | [reading-small-flows.md](reading-small-flows.md) | Locating and framing a read's flows together |
 | | [store-threads.md](store-threads.md) | No late thread of the store holds up the rest; what tmpfs costs |

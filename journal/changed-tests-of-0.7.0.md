@@ -123,3 +123,62 @@ These came after the review above.
 - Whether a call that is `Unbound` again and again escapes the soak's limit on waits. Each repeat starts its clock anew.
 - The soak plants two bugs against later bytes. None was found for "the last sum wins", or for an answer before the write is chosen.
 - `a_lost_quorum_leaves_no_call_waiting_and_nothing_behind` is new and expected to fail. It stops at its first failing seed, so the others go unwatched.
+
+## A review of the changed tests, two arguments and the first table
+
+A model that wrote none of the changes reviewed those since afc680dd, by reading only. It built and ran nothing.
+It read the changes to existing fault scripts, checkers and integration tests. Unit tests inside source files were found by their removed assertions, so a changed workload there could have been missed. The cipher's rewritten tests and the golden bytes were not checked. Of the fixes it read the tests and the accounts, and little of the code.
+
+### Changed tests
+
+Two of the soak's checks are weakened. Two tests lost a case to a documented change of behaviour, and should have it back with the new answer.
+
+| Change | Finding | What could now pass, and the smallest replacement |
+|---|---|---|
+| `chaos/calls.rs:407`: `data_lost` beside a sound copy is excused | **Weakened** | The excuse needs only the daemon's own words, any earlier loss of that holder's disk, and a rewrite of any file of the job. It never checks that the proofs are gone. So a holder that was wiped, has fetched its whole lot again and can prove it may deny a flow. Require that the error names that holder, that its disk came back old with this copy, that this flow's source has changed or is missing, and that the holder lacks a sound copy of another flow of its lot |
+| `chaos/lost_quorums.rs:320`: a withheld release may show another ticket | **Weakened** | Any ticket that is dated before the loss passes, even another coflow's or a zeroed one. The bound adds the largest lead that any clock has had, so one made just after the loss can pass too. Record the tickets drafted for each ID before the loss, and require one of those |
+| `lost_records.rs:78`, `a_verdict_is_settled_within_a_second...`: sleeps 10 ms before the loss | A documented change, but the failing test's timing was changed | Nothing now has this loss come at once after the client's `complete`, where the read used to succeed. Keep that case, and require `conflict` that names `tagflow rescue`, with the bytes still stored |
+| `lost_records.rs:115`, `an_id_that_was_dated_past_the_recovery...`: sleeps 25 h | A documented change, less one case | It no longer asks for the old IDs after all clocks step 25 h past the loss. Keep that step and its `conflict`. The power cut is stricter |
+| `lost_records.rs:209`, `the_ids_that_a_host_issues...` | Stricter than the two it replaces | Its new case with no pause takes any error for the first ID. It should take only `conflict` |
+| `checks/doctor.py:214` forges its own refusal (not listed) | As strict for the rule | The doctor no longer fails a record that has no real `no_space`, so a workload that stopped causing one would go unseen there |
+| `stages/order.rs`: the last pin goes from 564 to 580 ms | Justified | The test provides for a new pin, and its width is the same. The ceiling rises from 587 to 603 ms. The author's eight seeds give 562 to 595, and 566 to 591 before |
+| `queue/mod.rs:503`: the third small write waits, not the second (not listed) | Justified | A device now takes two at once |
+| `segment/way.rs:203`: 100,000 rounds for 10,000 (not listed) | As strict | The test moved, its tolerance is the same, and the documented share went from a quarter to an eighth |
+| `damage.rs`: the wiped header in a rewritten segment | As strict | The old test wanted flows whose bytes it had wiped. The new one names exactly which are served |
+| `a_stand_in_that_heard_no_verdict...`: the old receiver refuses too | Justified by `copies.md` | It is a loss of availability, as below |
+| `chaos/operator.rs`: a spare is destroyed only within the table. `chaos/faults.rs`: a restart of a running host crashes it first | Justified | Both mend the harness. No seed now destroys a spare beyond the table |
+| `law.rs`: 249 and 297 kB | Justified | A datagram's overhead changed |
+| `leavers.rs`, `streams/judge.rs`, `BadManifest` in `calls.rs`, `bury`, `revival.rs`, the sleeping steward, `a_lost_quorum_breaks_no_promise`, A3's tests, `make_older`, the store's `crashes.rs` and `reuse.rs`, and the removed marks | As strict, or stricter | |
+| A loan's salt in `holders.rs`, and changes of signatures and rigs | As strict | |
+
+### Clocks that are slow at the loss
+
+The argument holds for the worst case: if no survivor has anything from the time before the clocks went back, the two runs are the same, and no finite wait separates them.
+But "the survivors have the same disks" is a condition, and the text does not say what it takes. Every survivor must have been down, or be restored, from two days before the admission. No running host may have seen its clock step back.
+
+The marked test is not that case. Its survivor runs with a right clock until just before the admission, and then starts with one that is 30 h earlier. `LossDate::after` takes only the present clock and an earlier loss's date.
+To date a loss no earlier than the latest time that a survivor has stored would refuse there, for a finite time, and for longer after a clock that was fast. That option is not weighed. So "only refusing for good would do" is shown for the whole issue's removal, and not for the case that its test shows. Either build that, or give the test a survivor that is as old as the slow clocks.
+
+### A busy XFS or Btrfs
+
+The argument holds for a daemon that starts afterwards with no privilege and no witness. One pair of twins is enough, and waiting adds nothing.
+The test compares a chosen list of observations on one kernel, with `ENOSPC` as the failure. It compares two orders of times and four flags of extents, and not Btrfs's generations or the kernel's log, which need privileges. So it is evidence, and no proof that nothing differs.
+It also does not show that no design would do better: systemd's descriptor store would serve the packaged unit's restarts, and was not tried. The journal says so, and the issue rightly stays listed.
+
+### The rows that left the first table
+
+| Row | How it left |
+|---|---|
+| A late source on XFS after a brief pause | Fixed. Its script is unmarked, with the same steps |
+| A stand-in deletes the only copy (2:38) | Fixed, with `a_record_that_goes_back_and_forth_deletes_no_last_copy` |
+| Wiped headers | Fixed. One test is unmarked, and the other is replaced as above |
+| A declared quorum that runs on | Fixed for issued IDs, which is what the row said, and tested on three sizes. Clients' own IDs stay under A3, with a marked test |
+| Clocks that all go back over a restart | Fixed, by a refusal whose cost is added to a row of false failures. The test is unmarked and stricter |
+| No host serves a forgotten copy | **A way round, and no fix.** The read is still refused, now also at the old receiver. `tagflow rescue` copies the bytes out, unconfirmed, and is tested. The refusal is in `copies.md`, and in no table |
+| No host serves a forgotten host's flows | **The same way round.** The host is still refused |
+| A partly changed source | Mostly fixed, with a test of each named cause. What is left, three disks lost before the sender has asked again, moved to the journal with a sound argument |
+| Leases and unequal `evict_after_ms` | Fixed, with a new case in `long_cuts.rs` |
+| Slow clocks at a lost quorum | Fixed where they are put right, with a test. The rest stays in the table |
+| A paused mover | Fixed, with `a_mover_that_was_paused_makes_no_wiped_voter_pass_for_a_newcomer` |
+
+One new row may be in the wrong table. A receiver that gives its coflow's failure for a flow that it has (`known-issues.md:57`, seed 5002000809) is listed among false failures. It is not traced, has no test, and is a denial of the kind that the soak counts as a wrong answer.
