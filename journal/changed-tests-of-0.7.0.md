@@ -151,6 +151,8 @@ Two of the soak's checks are weakened. Two tests lost a case to a documented cha
 | `leavers.rs`, `streams/judge.rs`, `BadManifest` in `calls.rs`, `bury`, `revival.rs`, the sleeping steward, `a_lost_quorum_breaks_no_promise`, A3's tests, `make_older`, the store's `crashes.rs` and `reuse.rs`, and the removed marks | As strict, or stricter | |
 | A loan's salt in `holders.rs`, and changes of signatures and rigs | As strict | |
 
+Both excuses were then narrowed, but for the clause on another flow of the lot, and the three cases of `lost_records.rs` were restored. Nobody has checked those changes again.
+
 ### Clocks that are slow at the loss
 
 The argument holds for the worst case: if no survivor has anything from the time before the clocks went back, the two runs are the same, and no finite wait separates them.

@@ -60,12 +60,6 @@ pub enum News {
     Anything,
 }
 
-fn hasten_seconding(cx: &mut Context) {
-    if cx.waits_as_wiped() {
-        cx.hasten_timer(Timer::Restored, cx.now());
-    }
-}
-
 impl Membership {
     pub fn boot(cx: &mut Context, replica: Replica, contacts: Vec<HostId>) -> Self {
         let mut pull = Pull::default();
@@ -166,7 +160,7 @@ impl Membership {
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         self.proposals.on_reset(peer);
         self.steward.on_reset(cx, peer);
-        hasten_seconding(cx);
+        cx.hasten_seconding();
         if let Some(founding) = &self.founding {
             founding.on_reset(cx, peer);
         }
@@ -500,7 +494,7 @@ impl Membership {
         cx.publish_chain();
         cx.review_bareness();
         self.steward.forget_defeats(cx);
-        hasten_seconding(cx);
+        cx.hasten_seconding();
         for steward in std::mem::take(&mut self.put_off) {
             cx.ask_again(steward);
         }
