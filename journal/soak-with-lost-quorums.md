@@ -55,12 +55,11 @@ Seeds move with any change of the packet stream, so these hold only near the com
 
 | Seed | What is known |
 |---|---|
-| 5001000890, 5001002052 | Both holders lack a flow. Each tells a borrower so for only one patience, out of phase, so the loan never ends |
+| 5020000366, 5020001400, 5020002991 | A wait for the operator stays, and two reads are stuck. They are the only failures among 3,000 from 5020000000, on the code that also [ends the holders' waits](bugs/holders-wait-for-news-that-never-comes.md). Not traced |
 | 5003001094 | Two holders have copies that neither can prove. Each answers `unavailable`, and names the other |
 | 5003000463 | Before its loss, a reroute of a receiver that has handed its flows over is refused. The checker does not allow for that |
 | 5004000045 | A saved flow is stored a second time after the loss, with no deletion between. Not traced |
 | 5001002324 | Holders lack different flows, whose source has changed. Each rests on the sender's answer, and asks again only when another has all |
-| 3000700241, with no lost quorum | A source is missing before the verdict, and the search takes stock without end |
 | 5002001736 | The lost quorum had let a leaving receiver give its flows up, and the surviving record has the flows sent again. The check of P3 does not allow for that |
 | 5002000809 | A receiver whose disk had hung gives the coflow's failure for a flow that it has. Not traced |
 
