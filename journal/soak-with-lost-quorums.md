@@ -56,6 +56,7 @@ Seeds move with any change of the packet stream, so these hold only near the com
 | Seed | What is known |
 |---|---|
 | 5020000366, 5020001400, 5020002991 | A wait for the operator stays, and two reads are stuck. They are the only failures among 3,000 from 5020000000, on the code that also [ends the holders' waits](bugs/holders-wait-for-news-that-never-comes.md). Not traced |
+| 4200800958, 3000800280, 3000800295, 4200800574, with no lost quorum | Two new IDs get `conflict` for forgotten releases with later dates, a reroute is refused as in 5003000463, and a read is stuck. They are the only failures among 3,000 in the other four ranges, on that code. Not traced. 3000700241 and 5001000890, which waited, pass there |
 | 5003001094 | Two holders have copies that neither can prove. Each answers `unavailable`, and names the other |
 | 5003000463 | Before its loss, a reroute of a receiver that has handed its flows over is refused. The checker does not allow for that |
 | 5004000045 | A saved flow is stored a second time after the loss, with no deletion between. Not traced |
