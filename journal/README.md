@@ -9,6 +9,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | Area | File | Decision |
 |---|---|---|
 | The whole | [where-the-time-goes.md](where-the-time-goes.md) | The phases, the tail and the limit of the main job, on 4,250 real hosts |
+| | [speed-beside-0.6.0.md](speed-beside-0.6.0.md) | Six cases in turn with 0.6.0, after the first work on speed |
 | Order | [rank.md](rank.md) | Bottleneck and width; pilot flows where sizes are unknown |
 | | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
 | | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |
