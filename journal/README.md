@@ -8,8 +8,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 
 | Area | File | Decision |
 |---|---|---|
-| The whole | [where-the-time-goes.md](where-the-time-goes.md) | The phases, the tail and the limit of the main job, on 4,250 real hosts |
-| | [speed-beside-0.6.0.md](speed-beside-0.6.0.md) | Six cases in turn with 0.6.0, after the first work on speed |
 | Order | [rank.md](rank.md) | Bottleneck and width; pilot flows where sizes are unknown |
 | | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
 | | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |
@@ -28,9 +26,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [flows-in-order.md](flows-in-order.md) | A pair's flows go one after another |
 | | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
-| | [late-senders.md](late-senders.md) | Credit that has been passed leaves the window before its data comes |
-| | [cost-of-a-flow.md](cost-of-a-flow.md) | What a small flow costs, and larger bundles |
-| | [first-bytes.md](first-bytes.md) | A small stage's grants pass the pace, in place of bytes with no grant |
 | | [loss-limits.md](loss-limits.md) | A limit for each lossy path, and how low it may fall |
 | | [shared-core.md](shared-core.md) | An exchange among rack-mates against priority by delay, and learning a rack's rate |
 | | [beside-tcp.md](beside-tcp.md) | Cubic's law where a queue stands in the core |
@@ -43,11 +38,9 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [credit.md](credit.md) | Offers, one small window, and handing credit back |
 | | [carrier.md](carrier.md) | UDP against framed TCP |
 | | [sealing.md](sealing.md) | The handshake and the envelope |
-| | [passes.md](passes.md) | What a byte costs, and which passes can go |
 | | [versions.md](versions.md) | Releases and keys that change one host at a time |
 | | [one-stop.md](one-stop.md) | Version 5, what went with 0.5.0, and retired copies |
 | | [engine-threads.md](engine-threads.md) | The first threads and their bottlenecks |
-| | [turns.md](turns.md) | Which thread takes a short stage's turns. Hand-offs are 6% of its CPU |
 | | [workers.md](workers.md) | Threads that stand in for each other, and control apart from the data |
 | | [many-flows.md](many-flows.md) | No idle link beside a million flows |
 | | [slow-links.md](slow-links.md) | Fewer wake-ups on slow links, on small machines and when idle |
@@ -55,9 +48,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
 | | [store-lanes.md](store-lanes.md) | A lane at the disk for short coflows |
 | | [store-reuse.md](store-reuse.md) | Overwriting freed segments safely |
-| | [short-writes.md](short-writes.md) | What a short write costs, and zeros ahead of it |
-| | [order-at-a-disk.md](order-at-a-disk.md) | Rank order at a real disk, and why the device's rate counts for more |
-| | [lost-headers.md](lost-headers.md) | A lost header costs only the bytes that were lost with it |
 | | [reading-small-flows.md](reading-small-flows.md) | Locating and framing a read's flows together |
 | | [store-threads.md](store-threads.md) | No late thread of the store holds up the rest; what tmpfs costs |
 | | [several-disks.md](several-disks.md) | Homes for flows, a journal on every disk, and no boot after a failed write |
@@ -99,9 +89,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [ranges-of-partitions.md](ranges-of-partitions.md) | Why the steward names the flows of a range of partitions |
 | | [sources-in-the-store.md](sources-in-the-store.md) | Why a source that is taken over is a flow from its host to itself |
 | | [cost-of-a-stage.md](cost-of-a-stage.md) | What a stage costs apart from its bytes |
-| | [writes-of-a-stage.md](writes-of-a-stage.md) | A stage's messages and syncs, and why issued IDs still need promises |
-| | [linear-steward.md](linear-steward.md) | A steward's work in proportion to its coflow |
-| | [duelling-drafts.md](duelling-drafts.md) | A wide draft that its own members ended |
 | | [overload.md](overload.md) | Refusing work by the time that coflows spend in transit |
 | | [released-records.md](released-records.md) | Last records in packed pages |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
@@ -110,10 +97,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [new-ids.md](new-ids.md) | Telling a new ID from a forgotten one without a clock |
 | | [forgotten-lists.md](forgotten-lists.md) | Host lists that no disk remembers, and what a cold start costs |
 | | [deleting-on-proof.md](deleting-on-proof.md) | Every place that deletes, tombstones, and wrong clocks |
-| | [clearances.md](clearances.md) | Only a fresh clearance deletes a saved flow |
-| | [copy-states.md](copy-states.md) | One state for each saved copy, and no leftover that blocks a leave |
-| | [rescue.md](rescue.md) | Flows that no host may serve |
-| | [soak-against-the-disks.md](soak-against-the-disks.md) | Holding the soak to what the disks have |
 | | [early-replacements.md](early-replacements.md) | How a new machine has the old hosts wait for its line |
 | | [one-change-at-a-time.md](one-change-at-a-time.md) | Two refusals that keep changes of the host list from losing a verdict |
 | | [membership-status.md](membership-status.md) | What is left to do on groups and the chain |

@@ -147,18 +147,15 @@ fn submission(path: &std::path::Path) -> Call {
     let sender = Sender {
         host: 0,
         source: Source::Extents {
-            extents: [extent].into(),
+            extents: vec![extent],
             crc32c: None,
         },
         late: false,
         bytes: None,
     };
     let groups = vec![Group {
-        senders: [sender].into(),
-        receivers: [0, 1]
-            .map(|host| Receiver { host, bytes: None })
-            .into_iter()
-            .collect(),
+        senders: vec![sender],
+        receivers: [0, 1].map(|host| Receiver { host, bytes: None }).into(),
     }];
     Call::Submit {
         whole: Some(Batch { groups }),

@@ -117,8 +117,6 @@ subcommands! {
         Disk => operator::disk,
         /// Accept a host's copied or moved directories as they are, or mark a restored snapshot
         Restore => operator::restore,
-        /// List or copy out, unconfirmed, the flows in a host's directories that no host serves
-        Rescue => operator::rescue,
     }
     "Try it on one machine" {
         /// Compare fair sharing with the default policy on a small local cluster

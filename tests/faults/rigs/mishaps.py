@@ -53,31 +53,23 @@ def mount_snapshot(path, point):
 
 
 def xfs_device(base, point):
-    return failing_device("xfs", base, point)
-
-
-def failing_device(kind, base, point):
-    """The rig's failing disk, with another file system."""
+    """The rig's failing disk, with XFS."""
     plain = device.run
 
     def run(*command):
         plain(
-            *(
-                ("mkfs." + kind, "-q", command[-1])
-                if command[0] == "mkfs.ext4"
-                else command
-            )
+            *(("mkfs.xfs", "-q", command[-1]) if command[0] == "mkfs.ext4" else command)
         )
 
     with mock.patch.object(device, "run", run):
         return device.Device(base, point, 320 << 20)
 
 
-def lose_writeback(disk, path, error=errno.EIO):
+def lose_writeback(disk, path):
     """The disk fails for just this file's writeback. Another program takes the error, and the pages are evicted."""
     with open(path, "rb") as file:
         whole, write_and_wait = ctypes.c_int64(0), 7
-        disk.error = error
+        disk.error = errno.EIO
         failed = ctypes.CDLL(None).sync_file_range(
             file.fileno(), whole, whole, write_and_wait
         )

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use tagflow_protocol::Nanos;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::Queued;
-use tagflow_protocol::{MILLISECOND, Nanos};
 use tagflow_store::Removal;
 
 use super::hub::Hub;
@@ -90,7 +90,6 @@ impl Node {
             identity,
             confined,
         } = files;
-        self.host_timeout = config.limits.host_timeout_ms * MILLISECOND;
         self.plane.set_limits(config.control());
         self.plane.describe(now, identity.machine.clone());
         self.peers.edit(|it| it.list = identity.list.clone());

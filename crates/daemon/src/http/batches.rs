@@ -10,7 +10,7 @@ use super::auth::{Author, Known};
 use super::binding::{Binding, Bound};
 use super::coflows::{Answer, answer};
 use super::connections::Connection;
-use super::crowds::{Kind, in_brief_turn};
+use super::crowds::Kind;
 use super::extract::{Path, Query, require_version_7};
 use super::host::long_answer;
 use super::lease::announce;
@@ -87,8 +87,8 @@ pub async fn add(
     let convert = move |batch| addition(number, attempt, batch, (key, user));
     let _announced = announce(&app, id, &caller, &body);
     let (call, parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
-    let turn = app.crowds.turn(id, &caller, Kind::Batch).await?;
-    in_brief_turn(turn, binding.answer(&app, id, caller, (call, parsed))).await
+    let _turn = app.crowds.turn(id, &caller, Kind::Batch).await?;
+    binding.answer(&app, id, caller, (call, parsed)).await
 }
 
 /// The call that adds a batch, whose sources have the rights of this key and user.

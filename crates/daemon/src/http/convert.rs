@@ -1,11 +1,9 @@
 //! Between the API's JSON types and the protocol's own. Only the shape of a manifest is checked
 //! here: hosts, sizes and paths are the protocol's to judge.
 
-use std::sync::Arc;
-
 use tagflow_api as api;
 use tagflow_protocol::control::MAX_FLOWS;
-use tagflow_protocol::manifest::{Batch, Extent, Few, Group, Receiver, Sender, Source};
+use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{self, Call, Estimate, Holdup, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, Run, Ticket};
 
@@ -76,28 +74,15 @@ pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
         let message = format!("the batch has {count} flows, and the limit is {MAX_FLOWS}");
         return Err(Refusal::new(api::Code::TooLarge, message));
     }
-    let mut groups = Vec::with_capacity(batch.flows.len() + batch.shuffles.len());
-    let paths = &mut Paths::default();
-    for (at, one) in batch.flows.into_iter().enumerate() {
-        groups.push(flow(one, paths).map_err(|cause| bad(format!("flows[{at}]: {cause}")))?);
-    }
-    for (at, one) in batch.shuffles.into_iter().enumerate() {
-        groups.push(shuffle(one).map_err(|cause| bad(format!("shuffles[{at}].{cause}")))?);
-    }
-    Ok(Batch { groups })
-}
-
-/// Lets extents that follow each other in a manifest share their path.
-#[derive(Default)]
-struct Paths(Arc<str>);
-
-impl Paths {
-    fn share(&mut self, path: &str) -> Arc<str> {
-        if *self.0 != *path {
-            self.0 = path.into();
-        }
-        self.0.clone()
-    }
+    let flows = batch.flows.into_iter().enumerate();
+    let flows =
+        flows.map(|(at, one)| flow(one).map_err(|cause| bad(format!("flows[{at}]: {cause}"))));
+    let shuffles = batch.shuffles.into_iter().enumerate();
+    let shuffles = shuffles
+        .map(|(at, one)| shuffle(one).map_err(|cause| bad(format!("shuffles[{at}].{cause}"))));
+    Ok(Batch {
+        groups: flows.chain(shuffles).collect::<Result<_, _>>()?,
+    })
 }
 
 /// Limits files to what `user` may read, and saved flows to what `key` may.
@@ -111,10 +96,7 @@ pub fn limit(batch: &mut Batch, key: [u8; 16], user: Option<u32>) {
 }
 
 pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
-    let name = match source.extents().first() {
-        Some(extent) => &*extent.path,
-        None => &source.name(),
-    };
+    let name = source.name();
     if name.starts_with(api::FLOW_PREFIX) || name.starts_with(BYTES_PREFIX) {
         *source = Source::AsReader {
             key,
@@ -123,9 +105,9 @@ pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
     }
 }
 
-fn flow(flow: api::Flow, paths: &mut Paths) -> Result<Group, &'static str> {
+fn flow(flow: api::Flow) -> Result<Group, &'static str> {
     let source = match (flow.slices, &flow.path, &flow.extents, flow.crc32c) {
-        (None, ..) => extents(flow.path, flow.extents, flow.crc32c, paths)?,
+        (None, ..) => extents(flow.path, flow.extents, flow.crc32c)?,
         (
             Some(api::Slices {
                 prefix,
@@ -146,18 +128,16 @@ fn flow(flow: api::Flow, paths: &mut Paths) -> Result<Group, &'static str> {
     };
     let bytes = flow.bytes.or_else(|| known_length(&source));
     Ok(Group {
-        senders: [Sender {
+        senders: vec![Sender {
             host: flow.from,
             source: source.marked_final(flow.is_final),
             late: flow.late,
             bytes,
-        }]
-        .into(),
-        receivers: [Receiver {
+        }],
+        receivers: vec![Receiver {
             host: flow.to,
             bytes,
-        }]
-        .into(),
+        }],
     })
 }
 
@@ -215,7 +195,7 @@ fn check_bounds(bounds: &[u32], shuffle: &api::Shuffle) -> Result<(), String> {
 
 fn sender(sender: api::Sender) -> Result<Sender, &'static str> {
     let source = match (sender.index, sender.path, sender.extents, sender.crc32c) {
-        (None, path, parts, crc32c) => extents(path, parts, crc32c, &mut Paths::default())?,
+        (None, path, parts, crc32c) => extents(path, parts, crc32c)?,
         (Some(index), Some(path), None, None) => Source::Partitioned { path, index },
         _ => return Err("index needs path, and cannot go with extents or crc32c"),
     };
@@ -252,20 +232,17 @@ pub fn source(source: api::Source) -> Result<(Source, Option<u64>), &'static str
         })?,
         (slices, None) => {
             let (from, to) = (host, host);
-            flow(
-                api::Flow {
-                    from,
-                    to,
-                    path,
-                    extents,
-                    slices,
-                    bytes,
-                    late,
-                    crc32c,
-                    is_final,
-                },
-                &mut Paths::default(),
-            )?
+            flow(api::Flow {
+                from,
+                to,
+                path,
+                extents,
+                slices,
+                bytes,
+                late,
+                crc32c,
+                is_final,
+            })?
             .senders
             .remove(0)
         }
@@ -278,22 +255,26 @@ fn extents(
     path: Option<String>,
     parts: Option<Vec<api::Extent>>,
     crc32c: Option<u32>,
-    paths: &mut Paths,
 ) -> Result<Source, &'static str> {
-    let mut extent = |path: &str, offset, length| Extent {
-        path: paths.share(path),
-        offset,
-        length,
-    };
     let extents = match (path, parts) {
-        (Some(path), None) => [extent(&path, 0, None)].into(),
+        (Some(path), None) => vec![Extent {
+            path,
+            offset: 0,
+            length: None,
+        }],
         (None, Some(parts)) => {
-            let mut extents = Few::with_capacity(parts.len());
-            extents.extend(
-                parts
-                    .iter()
-                    .map(|it| extent(&it.path, it.offset, it.length)),
-            );
+            let extent = |api::Extent {
+                              path,
+                              offset,
+                              length,
+                          }| Extent {
+                path,
+                offset,
+                length,
+            };
+            // Not collected in place: the parser left room for four, and most flows have one.
+            let mut extents = Vec::with_capacity(parts.len());
+            extents.extend(parts.into_iter().map(extent));
             extents
         }
         (None, None) => return Err("there is no source: give path or extents"),

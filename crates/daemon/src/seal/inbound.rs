@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tagflow_protocol::HostId;
+use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 use tagflow_store::Sheet;
 
@@ -111,10 +112,10 @@ impl Inbound {
     fn decrypt(&mut self, session: &Session, header: Header, datagram: Range<usize>) -> bool {
         let start = self.used;
         let bytes = &mut self.plain[start..datagram.end];
-        let Some(length) = session.open(header, bytes, datagram.start - start) else {
+        if !session.open(header.counter, bytes, datagram.start - start) {
             return false;
-        };
-        let plain = &bytes[..length];
+        }
+        let plain = &bytes[..datagram.len() - ENVELOPE_BYTES];
         let body = match header.kind {
             Kind::Data | Kind::ShortData => DataHeader::decode(plain)
                 .map_or(Body::Malformed, |(header, body)| {

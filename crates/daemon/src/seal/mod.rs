@@ -1,11 +1,9 @@
 //! Authenticates and encrypts datagrams between hosts. It opens no socket and reads no clock.
 //! `docs/security.md` describes the design.
 
-mod budget;
 pub mod call;
 mod cipher;
 mod contest;
-mod crossing;
 mod curve;
 mod directory;
 mod envelope;
@@ -17,7 +15,6 @@ mod peers;
 mod refusals;
 mod replay;
 mod runs;
-mod salt;
 mod session;
 mod settings;
 #[cfg(test)]

@@ -16,7 +16,6 @@ impl Control {
             Some(events) => events,
             None => {
                 self.front.audit()
-                    + self.cx.link().audit()
                     + self.audit_stewards()
                     + self.keeper.audit()
                     + self.members.audit()

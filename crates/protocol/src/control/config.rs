@@ -144,6 +144,4 @@ pub struct Stats {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub retransmits: u64,
-    /// How often its stewards have looked at a member, a held call or a batch's sources. Tests bound their work by it.
-    pub looks: u64,
 }

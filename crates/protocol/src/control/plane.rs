@@ -257,10 +257,9 @@ impl Plane {
         self.control.cx.bareness_advice()
     }
 
-    /// Whether it booted from [copies](crate::io::Boot::is_copy), and must again if it stops now: nobody has vouched
-    /// for it, or the records that say what it has lost have yet to be synced.
+    /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.
     pub fn is_copy(&self) -> bool {
-        self.control.keeper.needs_copy_mark()
+        self.control.cx.is_copy
     }
 
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
@@ -334,22 +333,10 @@ impl Plane {
         self.control.tenant_of(ticket)
     }
 
-    /// Stewards act on their messages only here, so give it all the input that is at hand first.
     pub fn handle_timeout(&mut self, now: Nanos) {
-        self.advance_stewards(now);
-        if self.next_timer().is_some_and(|at| at <= now) {
+        if self.next_deadline().is_some_and(|at| at <= now) {
             self.control(now, Control::handle_timeout);
-            self.advance_stewards(now);
         }
-    }
-
-    pub(crate) fn advance_stewards(&mut self, now: Nanos) {
-        self.control.at(now).advance_stewards(&mut self.port);
-    }
-
-    #[inline]
-    pub(crate) fn has_stirred_stewards(&self) -> bool {
-        !self.control.stirred.is_empty()
     }
 
     /// Perform a discard only once the commands that came with it have been exchanged.
@@ -373,11 +360,6 @@ impl Plane {
     /// When to call [`Plane::handle_timeout`].
     #[inline]
     pub fn next_deadline(&self) -> Option<Nanos> {
-        (self.has_stirred_stewards().then(|| self.now())).or(self.next_timer())
-    }
-
-    #[inline]
-    pub(crate) fn next_timer(&self) -> Option<Nanos> {
         self.control.next_deadline()
     }
 

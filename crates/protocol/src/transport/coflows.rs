@@ -51,8 +51,6 @@ pub(super) struct Coflow {
     /// they may add up to.
     pub offered_bytes: u64,
     pub allowance: u64,
-    /// The declared bytes that it brings over the downlink, unless some batch declares none.
-    share: Option<u64>,
     /// How `offered_bytes` has changed since the port last looked.
     pub offered: Sparse<Vec<Offered>>,
     /// Flows that were offered past the allowance, and get no credit until it grows.
@@ -145,7 +143,6 @@ impl Coflows {
             saved_bytes: 0,
             offered_bytes: 0,
             allowance: u64::MAX,
-            share: Some(0),
             offered: Sparse::default(),
             held: Sparse::default(),
         });
@@ -290,18 +287,6 @@ impl Coflows {
         let extent = progress.view().extent(progress.profile());
         self.config.policy == Policy::FifoTiers
             && extent.bytes() < SHORT_QUANTA * self.config.quantum()
-    }
-
-    pub fn add_share(&mut self, slot: Slot, bytes: Option<u64>) {
-        let share = &mut self.all[slot].share;
-        *share = share.zip(bytes).map(|(a, b)| a.saturating_add(b));
-    }
-
-    /// Whether all that it has declared and offered for the downlink fits one quantum.
-    pub fn is_slight(&self, slot: Slot) -> bool {
-        let coflow = &self.all[slot];
-        let fits = |share: u64| share.max(coflow.offered_bytes) <= self.config.quantum();
-        self.config.policy == Policy::FifoTiers && coflow.share.is_some_and(fits)
     }
 
     /// How a coflow makes way for one that is rushed, if it does.

@@ -1,12 +1,13 @@
 //! What the sending and receiving sides both use.
 
+use std::collections::VecDeque;
+
 use super::budget::Budget;
 use super::coflows::Coflows;
 use super::config::Config;
-use super::events::Events;
 use super::paths::Paths;
 use super::rack::Rack;
-use super::types::Counters;
+use super::types::{Counters, Event};
 use super::wire::Outbox;
 use crate::{HostId, Nanos};
 
@@ -22,7 +23,7 @@ pub(super) struct Common {
     /// See [`Transport::set_backlog`](super::Transport::set_backlog).
     pub has_backlog: bool,
     pub outbox: Outbox,
-    pub events: Events,
+    pub events: VecDeque<Event>,
     pub counters: Counters,
 }
 

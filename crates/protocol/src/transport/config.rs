@@ -8,7 +8,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use super::margins::Margins;
-use super::wire::{DATA_OVERHEAD, News};
+use super::wire::{DataHeader, ENVELOPE_BYTES, News};
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// How late a thread may be at no cost to its link, which works so far ahead and makes up so much.
@@ -139,7 +139,7 @@ impl Config {
 
     /// Flow bytes in a full datagram.
     pub fn payload_bytes(&self) -> u32 {
-        self.datagram_bytes - DATA_OVERHEAD as u32
+        self.datagram_bytes - (ENVELOPE_BYTES + DataHeader::BYTES) as u32
     }
 
     /// How long the link takes to carry `bytes`.

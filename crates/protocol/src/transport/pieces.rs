@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::bundle::{Lineup, Row};
+use super::bundle::{self, Row};
 use super::types::Outgoing;
 use super::wire::{DataHeader, FIELD_MASK};
 use crate::{Checksums, Digest, FlowKey, FlowMeta, HostId, Stamp};
@@ -38,10 +38,7 @@ impl Burst {
 #[derive(Clone, Debug)]
 pub enum Cargo {
     Flow(SourceRef),
-    Bundle {
-        token: u64,
-        flows: Arc<Lineup<Outgoing>>,
-    },
+    Bundle { token: u64, flows: Arc<[Outgoing]> },
 }
 
 impl Cargo {
@@ -63,14 +60,13 @@ impl Cargo {
 
     /// Where these of its bytes are, in order.
     pub fn parts(&self, bytes: Range<u64>) -> impl Iterator<Item = (SourceRef, Range<u64>)> {
-        let (lone, cuts) = match self {
-            Self::Flow(source) => (Some((*source, bytes)), None),
-            Self::Bundle { flows, .. } => {
-                let part = |(number, bytes): (usize, _)| (flows[number].source, bytes);
-                (None, Some(flows.cut(bytes).map(part)))
-            }
+        let (lone, flows) = match self {
+            Self::Flow(source) => (Some((*source, bytes.clone())), &[][..]),
+            Self::Bundle { flows, .. } => (None, &flows[..]),
         };
-        lone.into_iter().chain(cuts.into_iter().flatten())
+        let cuts = bundle::cut(flows.iter().map(|flow| flow.meta.length), bytes);
+        lone.into_iter()
+            .chain(cuts.map(|(number, bytes)| (flows[number].source, bytes)))
     }
 }
 
@@ -155,7 +151,7 @@ pub struct Fresh {
     pub(super) skip: u32,
     /// Of the flow, or of the bundle as if that were one.
     pub(super) piece: Piece,
-    pub(super) bundle: Option<Arc<Lineup<Row>>>,
+    pub(super) bundle: Option<Arc<[Row]>>,
 }
 
 impl Fresh {
@@ -170,14 +166,13 @@ impl Fresh {
     pub fn pieces(&self) -> impl Iterator<Item = (u32, Piece)> {
         let (whole, mut skip) = (self.piece, self.skip);
         let lone = self.bundle.is_none().then_some((skip, whole));
-        let cuts = self.bundle.as_deref().map(|rows| {
-            rows.cut(whole.range()).map(move |(number, bytes)| {
-                let piece = whole.of_row(number, rows[number], bytes);
-                skip += piece.length;
-                (skip - piece.length, piece)
-            })
-        });
-        lone.into_iter().chain(cuts.into_iter().flatten())
+        let rows = self.bundle.as_deref().unwrap_or_default();
+        let cuts = bundle::cut(rows.iter().map(|row| row.meta.length), whole.range());
+        lone.into_iter().chain(cuts.map(move |(number, bytes)| {
+            let piece = whole.of_row(number, rows[number], bytes);
+            skip += piece.length;
+            (skip - piece.length, piece)
+        }))
     }
 }
 

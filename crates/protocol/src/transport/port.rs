@@ -238,17 +238,18 @@ impl Port {
     /// The same for a flow whose source may be all on one local `disk`. A flow changes its length or
     /// its receiver only after it has been cancelled.
     pub fn send_from(&mut self, flow: Outgoing, disk: Option<u64>) {
-        let subject = Subject::Outgoing(flow.key);
-        let commands = self.outdated.entry(subject).or_default();
-        *commands += 1;
+        *self
+            .outdated
+            .entry(Subject::Outgoing(flow.key))
+            .or_default() += 1;
         if flow.meta.length > bundle::MOST_FLOW_BYTES {
             return self.sends.push_back(Command::Send(flow));
         }
         let company = disk.map_or(Company::Source(flow.source.token), Company::Disk);
         let lot = (flow.key.ticket, flow.key.flow.batch, flow.to, company);
         let flows = self.gathered.entry(lot).or_default();
-        let is_repeat = *commands > 1 && flows.iter().any(|it| it.key.flow == flow.key.flow);
-        if flows.len() == bundle::MOST_FLOWS || is_repeat {
+        if flows.len() == bundle::MOST_FLOWS || flows.iter().any(|it| it.key.flow == flow.key.flow)
+        {
             let full = std::mem::replace(flows, Vec::with_capacity(flows.len()));
             self.sends.push_back(Command::SendTogether(full));
         }

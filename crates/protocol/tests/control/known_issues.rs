@@ -153,3 +153,10 @@ fn a_cold_start_costs_the_seeds_bytes_in_proportion_to_the_hosts() {
     });
     assert!(many < 6 * few, "a known issue: {few} and {many} bytes");
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn the_first_id_that_a_host_issues_after_its_keepers_restart_is_admitted() {
+    let [first, _] = crate::lost_records::answers_to_ids_issued_after_unseen_restarts();
+    assert_eq!(first, Ok(None), "a known issue");
+}

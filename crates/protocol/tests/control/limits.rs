@@ -282,7 +282,7 @@ fn an_extent_counts_for_more_than_its_name() {
         };
         let mut batch = expanding(0);
         batch.groups[0].senders[0].source = Source::Extents {
-            extents: vec![extent; count].into(),
+            extents: vec![extent; count],
             crc32c: None,
         };
         batch

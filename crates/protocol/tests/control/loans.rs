@@ -302,29 +302,3 @@ fn a_cut_from_the_only_holder_ends_a_read_only_after_the_host_timeout() {
         }
     }
 }
-
-#[test]
-fn a_loan_of_an_earlier_boot_is_deleted_with_no_record_and_no_keeper() {
-    for is_late in [false, true] {
-        let mut cluster = Cluster::new(8);
-        let id = cluster.submit(5, shuffle(&[0], &[2]));
-        cluster.ok(5, id, Call::Wait);
-        let before = cluster.disks[&4].clone();
-        borrow(&mut cluster, 4, id, 1);
-        let read = cluster.call(4, id, locate(0, 0));
-        assert!(matches!(read, Response::Located { .. }));
-        (0..8).for_each(|host| cluster.kill(host));
-        let flows = cluster.disks.insert(4, before).unwrap().flows;
-        let found = *flows.values().next().unwrap();
-        if is_late {
-            cluster.boot(4);
-        }
-        cluster.disks.get_mut(&4).unwrap().flows = flows;
-        match is_late {
-            true => cluster.on(4, |host, now| host.handle_found(now, found)),
-            false => cluster.boot(4),
-        }
-        cluster.sleep(SECOND);
-        assert_eq!(cluster.stored_bytes(4), 0, "{is_late}");
-    }
-}

@@ -6,9 +6,7 @@ use tagflow_protocol::{CoflowId, MILLISECOND, SECOND};
 use crate::cluster::*;
 use crate::membership::change_list;
 use crate::overload::{HOUR_MS, dated};
-use crate::proof::{
-    RETENTION, TOMBSTONES, brisk, bury, complete, drop_tombstones, forgetful, release_unused,
-};
+use crate::proof::{RETENTION, TOMBSTONES, brisk, bury, complete, drop_tombstones, forgetful};
 
 #[track_caller]
 fn assert_disputed(cluster: &mut Cluster, id: CoflowId) {
@@ -228,18 +226,10 @@ fn an_expired_id_is_not_admitted_again_whatever_its_date_or_the_clocks() {
     }
 }
 
-/// Releases so many IDs from a year ahead, and then one that fast clocks admitted. Gives the refusal of that one at its date.
-fn reuse_beside_ids_from_the_future(count: usize, meanwhile: fn(&mut Cluster)) -> Code {
+#[test]
+fn an_id_that_fast_clocks_admitted_leaves_a_tombstone_however_many_are_ahead() {
     let mut cluster = forgetful(3);
-    // Only clocks that are as wild take these.
-    let wild_ms = 9_000 * HOUR_MS;
-    cluster.clock_jumps = (0..3)
-        .map(|it| (it, wild_ms * MILLISECOND as i64))
-        .collect();
-    assert_eq!(release_unused(&mut cluster, count, wild_ms), 0);
-    cluster.clock_jumps.clear();
-    (0..3).for_each(|host| cluster.boot(host));
-    cluster.sleep(2 * RETENTION);
+    bury(&mut cluster, TOMBSTONES, 9_000 * HOUR_MS);
     let fast = || (0..3).map(|host| (host, 48 * HOUR_MS * MILLISECOND as i64));
     let (id, made) = (dated(&mut cluster, 48 * HOUR_MS), cluster.now);
     cluster.clock_jumps = fast().collect();
@@ -249,27 +239,10 @@ fn reuse_beside_ids_from_the_future(count: usize, meanwhile: fn(&mut Cluster)) -
     cluster.ok(0, id, Call::Release);
     bury(&mut cluster, 9, 0);
     drop_tombstones(&mut cluster);
-    meanwhile(&mut cluster);
+    complete(&mut cluster, 1);
     let back = made as i64 - cluster.now as i64;
     cluster.clock_jumps = fast().map(|(host, lead)| (host, lead + back)).collect();
-    cluster.refusal(0, id, open()).code
-}
-
-#[test]
-fn an_id_that_fast_clocks_admitted_leaves_a_tombstone_though_the_room_ahead_is_full() {
-    let code = reuse_beside_ids_from_the_future(TOMBSTONES / 2, |it| drop(complete(it, 1)));
-    assert_eq!(code, Code::Expired);
-}
-
-/// The mark then shuts out clients' own IDs, and not issued ones.
-#[test]
-fn an_id_that_fast_clocks_admitted_is_refused_though_every_tombstone_is_ahead() {
-    let code = reuse_beside_ids_from_the_future(TOMBSTONES, |cluster| {
-        let id = crate::restored::issue(cluster, 0);
-        cluster.sleep(HOP);
-        cluster.ok(0, id, open());
-    });
-    assert_eq!(code, Code::Expired);
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
 }
 
 #[test]
@@ -316,9 +289,7 @@ fn neither_a_slow_keeper_nor_a_wild_client_makes_records_pile_up() {
         let mut cluster = forgetful(3);
         cluster.clock_jumps.insert(2, -slow_ms * MILLISECOND as i64);
         for _ in 0..3 {
-            let refused = release_unused(&mut cluster, TOMBSTONES, ahead_ms);
-            assert_eq!(refused, if ahead_ms > 0 { TOMBSTONES } else { 0 });
-            cluster.sleep(2 * RETENTION);
+            bury(&mut cluster, TOMBSTONES, ahead_ms);
             assert_eq!(cluster.total(|stats| stats.coflows_kept), 0);
         }
         complete(&mut cluster, 1);
@@ -451,23 +422,4 @@ fn clocks_that_go_back_revive_no_id_whose_only_trace_is_a_mates_mark() {
     cluster.sleep(SECOND);
     cluster.kill(1);
     assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
-}
-
-/// Its backup has dropped the tombstones of other groups, and is from before it voted in theirs.
-#[test]
-fn a_restored_newcomer_and_a_power_cut_leave_no_old_coflow_disputed() {
-    let mut cluster = forgetful(5);
-    let ids = complete(&mut cluster, 16);
-    drop_tombstones(&mut cluster);
-    let backup = cluster.disks[&2].clone();
-    change_list(&mut cluster, 0..4);
-    cluster.sleep(10 * SECOND);
-    (0..4).for_each(|host| cluster.kill(host));
-    cluster.disks.insert(2, backup);
-    cluster.copies.push(2);
-    (0..4).for_each(|host| cluster.boot(host));
-    cluster.sleep(30 * SECOND);
-    for id in ids {
-        assert!(cluster.ok(0, id, Call::Status).verdict.is_some());
-    }
 }

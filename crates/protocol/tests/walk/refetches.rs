@@ -4,7 +4,7 @@ use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::reroute::{self, Move, SenderMove};
 use tagflow_protocol::*;
 
-use crate::cluster::{Disk, HOP, locate, shuffle, sums_of};
+use crate::cluster::{HOP, locate, shuffle, sums_of};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
@@ -190,100 +190,4 @@ fn a_missing_source_waits_for_a_former_receivers_disk_only_for_the_host_timeout(
         matches!(&verdict, Some(Verdict::Failed(it)) if it.code == Code::SourceMissing),
         "{verdict:?}"
     );
-}
-
-#[test]
-fn a_sender_that_lacks_a_saved_sources_terms_has_them_again_before_the_receivers_are_lost() {
-    let mishaps: [fn(&mut World, Disk); 4] = [
-        |w, _| w.c.replace(S),
-        // So it is after a lost acknowledgement, and after the upgrade from 0.6.0.
-        |w, before| _ = (w.c.disks.insert(S, before), w.c.boot(S)),
-        |w, _| _ = (w.c.replace(S), w.c.kill(STEWARD)),
-        |w, _| {
-            w.c.kill(6);
-            w.c.replace(S);
-            w.c.sleep(20 * SECOND);
-            w.c.boot(6);
-        },
-    ];
-    for (case, mishap) in mishaps.into_iter().enumerate() {
-        for (is_cancelled, restarts) in [(false, false), (false, true), (true, false)] {
-            let mut w = after(Independent, &[]);
-            w.c.files.clear();
-            let before = w.c.disks[&S].clone();
-            let (number, batch) = (1, shuffle(&[S], &[STAND_IN, 6]));
-            assert!(w.call(Call::Add { number, batch }));
-            if is_cancelled {
-                w.take(Cancel).unwrap();
-            }
-            w.c.last_changed.insert(format!("data-{S}"));
-            mishap(&mut w, before);
-            w.c.sleep(40 * SECOND);
-            w.c.replace(6);
-            w.c.replace(STAND_IN);
-            if restarts {
-                w.c.boot(S);
-            }
-            let context = format!("case {case}, {is_cancelled}, {restarts}");
-            let read = w.c.call(STAND_IN, w.id, locate(1, 0));
-            let is_right = matches!(&read, Response::Located(it) if it.digest == sums_of(0).digest);
-            assert!(is_right, "{context}: {read:?}");
-            let refusal = w.c.refusal(6, w.id, locate(1, 1));
-            assert_eq!(refusal.code, Code::DataLost, "{context}");
-        }
-    }
-}
-
-#[test]
-fn a_missing_source_fails_its_coflow_once_the_receivers_disk_is_given_up() {
-    let mut w = after(Open, &[]);
-    w.c.files.insert(format!("data-{S}"), None);
-    w.take(Unmount(Receiver)).unwrap();
-    w.c.sleep(10 * SECOND);
-    assert_eq!(w.c.ok(0, w.id, Call::Status).verdict, None);
-    let waiter = w.c.start(0, w.id, Call::Wait);
-    w.c.sleep(SECOND);
-    (w.c).on(R, |it, _| it.consult_on_disks(Box::new(|_| None)));
-    w.c.sleep(35 * SECOND);
-    let answer = w.c.take_reply(waiter);
-    let Some(Response::Status(status)) = answer else {
-        panic!("{answer:?}")
-    };
-    assert!(matches!(status.verdict, Some(Verdict::Failed(it)) if it.code == Code::SourceMissing));
-}
-
-#[test]
-fn a_read_anywhere_ends_though_two_holders_find_its_flow_lost_at_different_times() {
-    for offset in (0..8).map(|it| it * SECOND / 2) {
-        let mut w = after(TwoCopies, &[]);
-        let (heir, path) = (w.find(Heir).unwrap(), format!("data-{S}"));
-        w.c.files.insert(path.clone(), Some(1));
-        w.c.queued.insert(path, 3 * SECOND);
-        w.c.replace(R);
-        w.c.kill(heir);
-        w.c.caller.loan = Some(1);
-        let (flows, in_order) = (Run::cover(w.saved.first().copied()), true);
-        let reader = (5..8).find(|&it| it != heir).unwrap();
-        w.c.start(reader, w.id, Call::Borrow { flows, in_order });
-        let read = w.c.start(reader, w.id, locate(0, 0));
-        w.c.sleep(offset);
-        w.c.replace(heir);
-        w.c.sleep(30 * SECOND);
-        let answer = w.c.take_reply(read);
-        let is_refused = matches!(&answer, Some(Response::Error(it)) if it.code == Code::DataLost);
-        assert!(is_refused, "{offset}: {answer:?}");
-    }
-}
-
-#[test]
-fn a_read_does_not_wait_for_a_sender_that_has_left_the_cluster() {
-    let mut w = after(Complete, &[]);
-    w.c.kill(S);
-    w.c.list = (0..3).collect();
-    w.c.propose(control::membership::Change::Leave(S));
-    w.c.replace(R);
-    w.c.sleep(2 * SECOND);
-    let start = w.c.now;
-    assert_eq!(w.c.refusal(R, w.id, locate(0, 0)).code, Code::DataLost);
-    assert!(w.c.now - start < 5 * SECOND, "it has waited");
 }

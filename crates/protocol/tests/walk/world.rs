@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tagflow_protocol::control::Name;
 use tagflow_protocol::control::membership::{Change, Groups};
-use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::request::{Call, Response};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::*;
@@ -75,18 +73,14 @@ pub enum Step {
     Destroy(Who),
     Wipe(Who),
     Flip(Who),
-    /// It restarts on the disk that it had at the start, which takes no last copy either.
-    Revert(Who),
-    /// A late disk brings the flows that it had at the start.
-    Bring(Who),
 }
 
 #[rustfmt::skip]
-pub const STEPS: [Step; 27] = [
+pub const STEPS: [Step; 25] = [
     Drain(Receiver), Undrain(Receiver), Leave(Sender), Leave(Receiver), Leave(Heir), SwitchOff(Receiver),
     Reinstall(Receiver), Add, Seal, Cancel, Step::Reroute, NewSteward, SlowReads, Cut(Receiver), Cut(Heir),
     Unmount(Receiver), Unmount(Heir), Destroy(Receiver), Destroy(Heir), Wipe(Receiver), Wipe(Heir),
-    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider), Revert(Receiver), Bring(Receiver),
+    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider),
 ];
 
 impl Step {
@@ -99,10 +93,6 @@ impl Step {
                 Seal | Cancel => is_open,
                 Step::Reroute => start != Failed && !steps.contains(&Cancel),
                 SlowReads | Hold(_) => steps.is_empty(),
-                // Otherwise it has given up nothing that could return.
-                Revert(who) | Bring(who) => {
-                    steps.contains(&Drain(who)) || steps.contains(&Step::Reroute)
-                }
                 _ => true,
             }
     }
@@ -121,8 +111,6 @@ pub struct World {
     pub c: Cluster,
     pub id: CoflowId,
     ticket: Ticket,
-    /// The receiver's, at the start.
-    first_disk: Disk,
     /// Each flow that some disk has had.
     pub saved: BTreeSet<FlowId>,
     cut: BTreeSet<HostId>,
@@ -174,7 +162,6 @@ impl World {
         }
         let mut world = Self {
             ticket: *c.disks[&R].names.keys().next().unwrap(),
-            first_disk: c.disks[&R].clone(),
             c,
             id,
             saved: BTreeSet::new(),
@@ -325,24 +312,6 @@ impl World {
                 self.c.sleep(SECOND);
             }
             Restart(who) => self.c.boot(self.find(who)?),
-            Revert(who) => {
-                let host = self.find(who)?;
-                let is_kept = |it: &FlowId| it.batch == 0 || self.holders_of(*it).len() > 1;
-                (self.flows_on(host).iter().all(is_kept)).then_some(())?;
-                self.destroy(host);
-                self.c.disks.insert(host, self.first_disk.clone());
-                self.c.boot(host);
-                self.c.sleep(SECOND);
-            }
-            Bring(who) => {
-                let host = self.find(who)?;
-                // No host says that it may stop while a disk is late.
-                self.drained.remove(&host);
-                for found in Vec::from_iter(self.first_disk.flows.values().copied()) {
-                    self.bring(host, found);
-                }
-                self.c.sleep(SECOND);
-            }
             Destroy(who) | Wipe(who) | Flip(who) => {
                 let host = self.find(who)?;
                 let flows = self.flows_on(host);
@@ -375,23 +344,6 @@ impl World {
         }
         self.note_saved();
         Some(())
-    }
-
-    /// A late disk brings this copy with its name, as a spare with no digest.
-    pub fn bring(&mut self, host: HostId, found: StoredFlow) {
-        let key = found.key.with_copy(FlowKey::FIRST_SPARE);
-        let (found, sums) = (StoredFlow { key, ..found }, None);
-        let name = Name {
-            ticket: key.ticket,
-            id: self.id,
-            is_admitted: true,
-        };
-        let disk = self.c.disks.entry(host).or_default();
-        disk.flows.insert(key, found);
-        self.c.on(host, |it, now| {
-            it.handle_returned(now, vec![name.record()]);
-            it.handle_found(now, StoredFlow { sums, ..found })
-        });
     }
 
     fn hold_at(&mut self, host: HostId) {

@@ -6,7 +6,6 @@ pub mod abandoned;
 pub mod birthmarks;
 pub mod mountinfo;
 pub mod mounts;
-pub mod read_only;
 pub mod watch;
 
 use std::fs::{self, TryLockError};

@@ -135,10 +135,8 @@ fn copy(
         let entries = Vec::from_iter(starts.iter().map(|(entry, ..)| *entry));
         let (segment, start) = (writer.id, writer.end);
         let frame = moved::seal(&mut buffer, segment, found.count, &entries);
+        let written = writer.append(disk, [frame].into_iter(), || {})?.bytes as u64;
         let onto = &storage.volumes[volume];
-        onto.way.make_way(frame.len());
-        let frames = ([frame].into_iter(), usize::MAX);
-        let written = writer.append(disk, frames, |_| {})?.bytes as u64;
         onto.measure_free();
         onto.copied_bytes.fetch_add(written, Relaxed);
         moves.extend(starts.into_iter().map(|(entry, from, at)| Change::Move {

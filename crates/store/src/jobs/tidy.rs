@@ -179,10 +179,7 @@ fn retire(storage: &Storage) -> Vec<Writer> {
     let (mut queue, mut retired) = (storage.queue.lock(), Vec::new());
     for seat in &mut queue.seats {
         retired.extend(seat.writers.extract_if(.., |writer| {
-            // A primed segment is worth keeping for its zeros, even if its frames are not.
-            unfilled.contains(&writer.id)
-                || space.is_in_the_way(writer.id, punching, squeezing)
-                || (writer.primed_to.is_none() && space.is_wasteful(writer.id))
+            unfilled.contains(&writer.id) || space.should_retire(writer.id, punching, squeezing)
         }));
     }
     for writer in &retired {

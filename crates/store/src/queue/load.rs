@@ -4,7 +4,6 @@
 //! loses nothing that was on its way there.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use tagflow_protocol::io::Piece;
 use tagflow_protocol::{CoflowId, Ticket};
@@ -28,23 +27,12 @@ pub enum Cargo {
 pub struct Taken {
     /// Each with the IDs of its coflows.
     pub batches: Vec<(Batch, Vec<(Ticket, CoflowId)>)>,
+    pub first_piece: u64,
     /// Later discards cover its pieces by their numbers.
     pub era: u64,
     pub awaits: u64,
-    pub begun: Begun,
-}
-
-/// A write of batches, as its volume's seat knows it.
-#[derive(Clone, Copy)]
-pub struct Begun {
-    pub first_piece: u64,
-    pub at: Instant,
-    pub bytes: usize,
+    pub small: bool,
     pub standing: Standing,
-    /// Small batches of its lane [wait](super::seat::Seat::starts_group) for it.
-    pub starts_group: bool,
-    /// The device has had all of its bytes.
-    pub is_syncing: bool,
 }
 
 pub struct Load {
@@ -73,7 +61,7 @@ pub struct Image {
 impl Load {
     pub fn new(taken: Taken) -> Self {
         let (mut images, mut tables, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut number, mut memory_bytes) = (taken.begun.first_piece, 0);
+        let (mut number, mut memory_bytes) = (taken.first_piece, 0);
         for (mut batch, names) in taken.batches {
             memory_bytes += batch.bytes();
             let (table, data_bytes) = batch.finish(taken.era);
@@ -90,7 +78,7 @@ impl Load {
             number += count;
         }
         Self {
-            first_piece: taken.begun.first_piece,
+            first_piece: taken.first_piece,
             awaits: taken.awaits,
             memory_bytes,
             images,

@@ -21,7 +21,7 @@ use tagflow_protocol::{CoflowId, Ticket};
 use self::backlog::Backlog;
 use self::batch::{Batch, Shape};
 use self::changes::Changes;
-use self::load::{Begun, Cargo, Load, Taken};
+use self::load::{Cargo, Load, Taken};
 use self::placement::Placement;
 use self::roll::Roll;
 use self::seat::{Part, Seat};
@@ -49,8 +49,6 @@ const CALM: Duration = Duration::from_micros(200);
 
 pub enum Job {
     Write(VolumeId, Option<Writer>, Cargo),
-    /// With the segment to add zeros to, unless one is to be begun.
-    Prime(VolumeId, Option<Writer>),
     /// With the number below which every piece is indexed.
     Commit(VolumeId, Journal, u64),
     Renew(VolumeId, Renewal),
@@ -68,7 +66,6 @@ impl Job {
     pub fn volume(&self) -> Option<VolumeId> {
         match *self {
             Self::Write(volume, ..)
-            | Self::Prime(volume, _)
             | Self::Commit(volume, ..)
             | Self::Renew(volume, _)
             | Self::Reclaim(volume, _)
@@ -253,8 +250,7 @@ impl Queue {
     /// When the next job can start, unless a running one ends first.
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
         let commits = [self.next_commit(), self.next_catch_up()].map(|c| c.map(|(due, _)| due));
-        let has_chore =
-            |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some() || seat.can_prime(now);
+        let has_chore = |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some();
         let upkeep =
             (self.seats.iter()).flat_map(|seat| [seat.mend_due(), has_chore(seat).then_some(now)]);
         let compaction = self.next_compaction(now).map(|_| now);
@@ -329,8 +325,6 @@ impl Queue {
                 return Some(Job::Mend(volume, take(&mut seat.writers)));
             } else if let Some(renewal) = seat.renewal.take() {
                 return Some(Job::Renew(volume, renewal));
-            } else if seat.can_prime(now) {
-                return Some(Job::Prime(volume, seat.begin_priming()));
             } else if Self::can_reclaim(seat) {
                 seat.reclaiming = true;
                 return Some(Job::Reclaim(volume, take(&mut seat.reclaims)));
@@ -375,11 +369,11 @@ impl Queue {
         })?;
         let seat = &mut self.seats[volume];
         seat.writing += 1;
-        let (lane, bytes) = match &cargo {
-            Cargo::Fresh(taken) => (taken.begun.standing.lane, taken.begun.bytes),
-            Cargo::Again(load) => (Lane::Bulk, load.memory_bytes),
+        let lane = match &cargo {
+            Cargo::Fresh(taken) => taken.standing.lane,
+            Cargo::Again(_) => Lane::Bulk,
         };
-        Some(Job::Write(volume, seat.take_writer(lane, bytes), cargo))
+        Some(Job::Write(volume, seat.take_writer(lane), cargo))
     }
 
     fn take_flight(&mut self, now: Instant, volume: VolumeId) -> Option<Cargo> {
@@ -421,16 +415,7 @@ impl Queue {
         if awaits > self.changes.taken {
             self.commit_within(Duration::ZERO);
         }
-        let bytes = batches.iter().map(Batch::bytes).sum();
-        let begun = Begun {
-            first_piece,
-            at: now,
-            bytes,
-            is_syncing: false,
-            standing,
-            starts_group: small && self.seats[volume].starts_group(now, standing.lane, bytes),
-        };
-        self.seats[volume].begin_batches(begun);
+        self.seats[volume].begin_batches(now, standing, small);
         let named = |batch: Batch| {
             let name = |ticket: &Ticket| Some((*ticket, *self.names.get(ticket)?));
             let names = batch.tickets.iter().filter_map(name).collect();
@@ -438,9 +423,11 @@ impl Queue {
         };
         Some(Cargo::Fresh(Taken {
             batches: batches.into_iter().map(named).collect(),
+            first_piece,
             era: self.era,
             awaits,
-            begun,
+            small,
+            standing,
         }))
     }
 
@@ -500,16 +487,14 @@ mod tests {
     }
 
     #[test]
-    fn a_third_small_write_waits_for_the_second_and_longer_where_syncs_are_slow() {
+    fn a_small_write_waits_longer_for_the_last_where_syncs_are_slow() {
         let (now, ms) = (Instant::now(), Duration::from_millis);
         for (sync, expected) in [(ms(0), [true, true]), (ms(4), [false, true])] {
             let (mut queue, bytes, write) = (queue(), 1, ms(0));
             (0..40).for_each(|_| (queue.seats[0].pace).learn(now, Timing { bytes, write, sync }));
-            for index in 0..2 {
-                add(&mut queue, now, index);
-                assert!(queue.take_job(now).is_some());
-            }
-            add(&mut queue, now, 2);
+            add(&mut queue, now, 0);
+            assert!(queue.take_job(now).is_some());
+            add(&mut queue, now, 1);
             let goes = [7, 9].map(|later| queue.next_due(now + ms(later)).is_some());
             assert_eq!(goes, expected);
         }

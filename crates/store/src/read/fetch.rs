@@ -498,7 +498,6 @@ impl Run<'_> {
         window: &mut [u8],
     ) -> Result<Vec<(usize, Range<usize>)>, ReadError> {
         let Range { start, end } = self.bytes;
-        volume.way.make_way(window.len());
         let whole = match file.read_at(window, start as u64) {
             Ok(filled) => Some(filled),
             // Only the flows that lie on the sector are damaged, so each is tried by itself.

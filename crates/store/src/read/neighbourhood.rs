@@ -9,8 +9,6 @@ use crate::disk::File;
 use crate::storage::Storage;
 
 pub const NEIGHBOURHOOD: usize = 512 << 10;
-/// Neighbourhoods are read ahead in *stretches* of so many, which take a quarter less CPU than singly.
-const STRETCH: usize = 4;
 /// Only so many threads read ahead, or can hang in doing so.
 const MOST_AHEAD: usize = 4;
 
@@ -18,34 +16,32 @@ fn start_of(number: usize) -> u64 {
     (number * NEIGHBOURHOOD) as u64
 }
 
-/// Advice looks up every page, which takes far longer than reading a short flow. So neighbourhoods get none
-/// if the last one's first byte is cached. Returns whether it was.
-fn bring(file: &dyn File, numbers: Range<usize>) -> bool {
-    let is_cached = file.is_cached(start_of(numbers.end - 1));
+/// Advice looks up every page, which takes far longer than reading a short flow. So a neighbourhood whose first
+/// byte is cached gets none. Returns whether it was.
+fn bring(file: &dyn File, number: usize) -> bool {
+    let is_cached = file.is_cached(start_of(number));
     if !is_cached {
-        file.prefetch(start_of(numbers.start), start_of(numbers.len()));
+        file.prefetch(start_of(number), NEIGHBOURHOOD as u64);
     }
     is_cached
 }
 
 /// Starts reading the neighbourhoods of these places, which are in order. Readers are working through
-/// those that were cached already, so it returns the stretches that they will come to.
+/// those that were cached already, so it returns the one after each.
 pub fn prefetch<'a>(file: &dyn File, places: impl Iterator<Item = &'a Range<usize>>) -> Vec<usize> {
     let (mut reached, mut next) = (0, Vec::new());
     for place in places {
         let end = place.end.div_ceil(NEIGHBOURHOOD);
         for number in reached.max(place.start / NEIGHBOURHOOD)..end {
-            next.extend(
-                bring(file, number..number + 1).then_some((number + STRETCH / 2) / STRETCH + 1),
-            );
+            next.pop_if(|last| *last == number);
+            next.extend(bring(file, number).then_some(number + 1));
         }
         reached = end;
     }
-    next.dedup();
     next
 }
 
-/// Stretches that no reader waits for yet.
+/// Neighbourhoods that no reader waits for yet.
 #[derive(Default)]
 pub struct ReadAhead(Vec<(Box<dyn File>, Vec<usize>)>);
 
@@ -64,7 +60,7 @@ impl ReadAhead {
         storage.readers.run(move || {
             for (file, numbers) in self.0 {
                 for number in numbers {
-                    bring(&*file, number * STRETCH..(number + 1) * STRETCH);
+                    bring(&*file, number);
                 }
             }
             drop(place);

@@ -10,7 +10,7 @@ use crate::catalog::ledger::Ledger;
 use crate::catalog::spare::{self, Part, Parts};
 use crate::index::Extent;
 use crate::segment::scan::Tail;
-use crate::segment::table::{Entry, Frame};
+use crate::segment::table::Entry;
 
 /// The journal's version has this `count`. Returns whether the journal is to be doubted, which the
 /// tails may show too.
@@ -19,10 +19,6 @@ pub fn index(ledger: &mut Ledger, tails: Vec<&mut Tail>, count: u64, doubted: bo
     for tail in tails {
         frames.append(&mut tail.frames);
         moved.append(&mut tail.moved);
-        let guessed = tail.guessed.iter().filter(|_| doubted);
-        for (_, entry, extent) in guessed.flat_map(Frame::pieces) {
-            Part::gather(&mut parts, entry, extent);
-        }
     }
     frames.sort_by_key(|frame| frame.first_piece);
     moved.sort_by_key(|(count, _)| *count);

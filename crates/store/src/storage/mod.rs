@@ -15,7 +15,6 @@ pub mod stall;
 pub mod volume;
 
 use std::sync::Arc;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
@@ -97,8 +96,6 @@ pub struct Storage {
     pub gauges: Errands,
     pub stuck: Stuck,
     pub notify: Box<dyn Fn() + Send + Sync>,
-    /// See [`crate::Store::lend_threads`].
-    pub borrower: OnceLock<Box<dyn Fn() + Send + Sync>>,
     pub next_segment: AtomicU64,
     /// An operator's acceptance has been taken, and is not yet known to be [stored](crate::Acceptance::settle).
     pub owes_acceptance: AtomicBool,
@@ -153,10 +150,6 @@ impl Storage {
     /// Notifies the owner of what was posted, and of the free space if that has changed much. Call
     /// it with no lock held.
     pub fn announce(&self) {
-        self.announce_to(&self.notify);
-    }
-
-    pub fn announce_to(&self, notify: &dyn Fn()) {
         let (free, reserve) = (self.free_bytes(), self.reserve_bytes());
         let mut outbox = self.outbox.lock();
         let differs = |new: u64, old: u64, share| new.abs_diff(old) > new.min(old) / share;
@@ -171,7 +164,7 @@ impl Storage {
         let news = !outbox.events.is_empty();
         drop(outbox);
         if news && !self.notified.swap(true, SeqCst) && !self.stopped.load(Relaxed) {
-            notify();
+            (self.notify)();
         }
     }
 

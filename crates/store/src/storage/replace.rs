@@ -82,7 +82,6 @@ fn start_afresh(storage: &Arc<Storage>, number: VolumeId) {
     drop(queue);
     volume.disk.detach();
     storage.stuck.forget(number);
-    volume.way.clear();
 
     let mut ledger = storage.ledger.lock();
     ledger.catalog.space.close_all_on(number);

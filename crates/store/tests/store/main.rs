@@ -13,7 +13,6 @@ mod layers;
 mod memory;
 mod missing;
 mod ordering;
-mod primed;
 mod recent;
 mod removal;
 mod returns;

@@ -17,7 +17,6 @@ mod order;
 mod racks;
 mod reading;
 mod reroutes;
-mod rescue;
 mod rolling;
 mod site;
 mod threads;

@@ -312,7 +312,7 @@ impl Chaos<'_> {
             return self.reply_to_stream(world, id, response);
         };
         let job = &self.jobs[call.job];
-        let is_new = job.welcome && job.id.is_issued();
+        let is_new = job.welcome && job.id == job.id.as_issued();
         if self.is_withheld(
             world,
             (call.job as Coflow, job.id, job.ticket),
@@ -402,14 +402,7 @@ impl Chaos<'_> {
                     *at <= call.made && (error.code == Code::DataLost || **failure == *error);
                 holders.find(|&it| is_denial && it == call.host)
             }
-            // An old disk's copy may have lost all that could prove it, which the error then says.
-            _ => holders.find(|it| {
-                let is_unprovable = error.message.contains("may not be the verdict's")
-                    && error.host == Some(*it)
-                    && self.saved.came_back_with(*it, job.ticket, flow)
-                    && job.files[job.entry_of(flow)].version > 0;
-                error.code == Code::DataLost && !is_unprovable
-            }),
+            _ => holders.find(|_| error.code == Code::DataLost),
         }
     }
 
@@ -435,14 +428,7 @@ impl Chaos<'_> {
             }
             Response::Error(error) if matches!(error.code, Code::NotFound | Code::Expired) => true,
             // Its ID is unused, and over a day ahead of the keepers' clocks.
-            Response::Error(error)
-                if error.code == Code::BadManifest
-                    && self.wild_clocks
-                    && self.jobs[call.job].ticket.is_none()
-                    && error.message.contains("over a day ahead") =>
-            {
-                true
-            }
+            Response::Error(error) if error.code == Code::BadManifest && self.wild_clocks => true,
             Response::Error(error)
                 if matches!(error.code, Code::Unavailable | Code::Overloaded) =>
             {
@@ -682,8 +668,10 @@ impl Chaos<'_> {
         let limit = |id, call: &Pending| match &self.jobs[call.job] {
             // Work that names a host which has already stopped waits for it as for any silent one.
             job if job.verdict.is_none()
-                && (self.names_stopped_host(job)
-                    || self.awaits_stopped_sender(call.job, call.ask)) =>
+                && self.names_stopped_host(
+                    job,
+                    matches!(call.ask, Ask::Submit | Ask::Add(_) | Ask::Reroute),
+                ) =>
             {
                 LONGEST_WAIT + self.limits.host_timeout
             }

@@ -30,12 +30,6 @@ impl Chaos<'_> {
             }
             fault => fault,
         };
-        // A lost quorum's operator may have started the host since the plan crashed it.
-        if let Fault::Restart(host, _) = fault
-            && world.node(host).process.is_some()
-        {
-            self.inject(world, Fault::Crash(host));
-        }
         self.operator.watch_voters(world);
         self.recorder.record(world.now, Event::Fault(fault.clone()));
         match fault {

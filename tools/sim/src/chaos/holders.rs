@@ -108,9 +108,7 @@ impl Chaos<'_> {
     /// The history has only receivers' writes.
     pub(super) fn check_origin(&mut self, now: Nanos, host: HostId, written: Written) {
         let piece = written.append.piece;
-        let (ticket, flow) = (piece.key.ticket, piece.key.with_copy(0).flow);
-        // A loan's salt has its borrower mixed in.
-        let salt = ticket.salt ^ if ticket.is_loan() { host } else { 0 };
+        let (salt, flow) = (piece.key.ticket.salt, piece.key.with_copy(0).flow);
         if let Some(origin) = written.append.origin
             && (origin.salt, origin.flow, origin.offset) != (salt, flow, piece.offset)
         {

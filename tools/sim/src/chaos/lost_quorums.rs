@@ -51,8 +51,6 @@ pub struct Loss {
     is_isolating: bool,
     /// Those that have lost a quorum.
     groups: BTreeSet<GroupId>,
-    /// The tickets that were drafted before the loss.
-    drafts: BTreeSet<(CoflowId, Ticket)>,
     /// When the other faults are healed.
     calm_at: Nanos,
     accept_at: Nanos,
@@ -68,13 +66,6 @@ impl Loss {
 
     pub fn has_restored(&self, host: HostId) -> bool {
         !self.groups.is_empty() && self.victims.contains(&(host, Fate::Restored))
-    }
-
-    /// Some host works for this ticket of the ID.
-    pub fn note_draft(&mut self, id: CoflowId, ticket: Ticket) {
-        if self.groups.is_empty() {
-            self.drafts.insert((id, ticket));
-        }
     }
 
     fn concerns(&self, id: CoflowId) -> bool {
@@ -184,9 +175,6 @@ impl Chaos<'_> {
     }
 
     fn strike(&mut self, world: &mut World, loss: &mut Loss) {
-        for (&ticket, &id) in world.nodes.iter().flat_map(|it| &it.disk.image.names) {
-            loss.note_draft(id, ticket);
-        }
         let chain = &loss.first;
         loss.groups.extend(chain.groups().all().filter(|&group| {
             let voters = &chain.voters(group).expect("the group exists").hosts;
@@ -314,14 +302,7 @@ impl Chaos<'_> {
         let withholds = match response {
             Response::Error(error) => error.code == Code::Conflict,
             Response::Status(it) => {
-                // The survivors may have only a draft that lost the race for the ID.
-                let is_old = self
-                    .loss
-                    .as_ref()
-                    .is_some_and(|loss| loss.drafts.contains(&(id, it.ticket)));
-                it.released
-                    && it.verdict.is_none()
-                    && (is_old || ticket.is_none_or(|own| own == it.ticket))
+                it.released && it.verdict.is_none() && ticket.is_none_or(|own| own == it.ticket)
             }
             _ => false,
         };

@@ -373,9 +373,6 @@ impl Chaos<'_> {
         let spare = rng.choice(Vec::from_iter(
             operator.joined.iter().copied().filter(is_up),
         ));
-        let may_destroy = operator.destroys
-            && !operator.has_destroyed
-            && spare.is_some_and(|it| operator.can_spare_state(world, it));
         // Host 0 stays stable, or the chain would refuse to let the last of the others go.
         let voter = (operator.shrinks && operator.first_spare > 1)
             .then(|| rng.host(1..operator.first_spare));
@@ -399,9 +396,8 @@ impl Chaos<'_> {
                     stable,
                 }
             }
-            (0..=1 | 4, Some(host), _) if may_destroy => {
+            (0..=1 | 4, Some(host), _) if operator.destroys && !operator.has_destroyed => {
                 operator.has_destroyed = true;
-                operator.behind.insert(host);
                 Change::Destroyed(host)
             }
             (0..=1 | 4..=5, Some(host), _) => Change::Leave(host),

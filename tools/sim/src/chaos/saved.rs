@@ -66,12 +66,6 @@ impl SavedFlows {
         self.all.get(&(coflow.host, coflow.salt, flow))
     }
 
-    /// Whether the host has lost state since it last got the flow, so that any copy there is an old disk's.
-    pub fn came_back_with(&self, host: HostId, coflow: Option<Ticket>, flow: FlowId) -> bool {
-        let got_at = coflow.and_then(|it| self.get(it, flow)?.holders.get(&host));
-        got_at.is_some() && got_at <= self.lost_at.get(&host)
-    }
-
     /// The hosts that have ever had the flow synced.
     pub fn holders(&self, coflow: Ticket, flow: FlowId) -> impl Iterator<Item = HostId> {
         let saved = self.get(coflow, flow).into_iter();

@@ -74,7 +74,6 @@ impl Clients for Context {
 pub trait Stewardship {
     fn issue_ticket(&mut self) -> Ticket;
     fn count_admission(&mut self);
-    fn count_looks(&mut self, looks: u64);
     fn count_verdict(&mut self, coflow: CoflowId, verdict: &Verdict);
     fn note_dispute(&mut self, coflow: CoflowId);
     fn stewarded(&self) -> &Stewarded;
@@ -91,10 +90,6 @@ impl Stewardship for Context {
             host: self.host,
             salt: self.rng.u32(..),
         }
-    }
-
-    fn count_looks(&mut self, looks: u64) {
-        self.stats.looks += looks;
     }
 
     fn count_admission(&mut self) {

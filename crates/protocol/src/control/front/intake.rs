@@ -44,7 +44,7 @@ impl Control {
         let now = self.cx.now();
         let is_held = self.front.holds.has_recorded(id);
         if is_held {
-            self.members.note_renewal(id, now);
+            self.members.note_renewal(&self.cx, id, now);
         }
         let waiter = |wait_ms| Origin::Waiter(request, now + wait_ms * MILLISECOND);
         let (call, origin, watch) = match call {
@@ -196,14 +196,12 @@ impl Control {
             let message = format!("a lease of {asked} ms is not between {least} and {most}");
             return Err(Error::new(Code::BadManifest, message));
         }
-        let complete_ms = lease_ms.or(config.complete_lease.map(|n| n / MILLISECOND));
         Ok(Op::Submit {
             whole,
             estimate,
             lease: Leases {
                 ms: lease_ms.unwrap_or(config.lease / MILLISECOND),
-                complete_ms,
-                permit_ms: complete_ms.map(|_| config.evict_after / MILLISECOND),
+                complete_ms: lease_ms.or(config.complete_lease.map(|n| n / MILLISECOND)),
             },
         })
     }

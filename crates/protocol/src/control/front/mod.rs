@@ -182,7 +182,7 @@ impl Front {
 
 impl Control {
     pub(super) fn rejoin(&mut self, id: CoflowId, ticket: Ticket) {
-        let op = Op::Rejoin(ticket, self.members.unlisted_flow(ticket));
+        let op = Op::Rejoin(ticket, self.members.sample(ticket));
         self.start_call(id, own_caller(), op, Origin::Member(ticket));
     }
 
@@ -225,7 +225,7 @@ impl Control {
         if matches!(&response, Response::Status(it) if !it.released)
             && let Some(began) = call.began.filter(|_| call.earns_permit())
         {
-            self.members.note_renewal(call.id, began);
+            self.members.note_renewal(&self.cx, call.id, began);
         }
         match (call.origin, response) {
             (Origin::Client(request), response) => self.cx.reply(request, response),

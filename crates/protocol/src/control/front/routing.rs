@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Origin, Pending};
 use crate::control::Control;
-use crate::control::context::{Clients, Context, Timer};
+use crate::control::context::{Clients, Timer};
 use crate::control::message::{Answer, Ask, Binding, Message, Op, Route};
 use crate::control::record;
 use crate::control::register::Ballot;
@@ -16,12 +16,6 @@ use crate::{CoflowId, HostId, MILLISECOND, SECOND};
 
 /// Hops after which a call pauses between tries, as stewards may be duelling.
 const EAGER_HOPS: u32 = 4;
-
-/// Whether the host is silent, though not yet for as long as a steward may work on a draft.
-fn is_hushed(cx: &Context, host: HostId) -> bool {
-    let longest = (cx.config().call_timeout).min(cx.config().host_timeout / 2);
-    cx.link().is_suspect(host) && cx.link().silence(host) < longest
-}
 
 impl Control {
     pub(super) fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
@@ -41,7 +35,7 @@ impl Control {
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
         let mut pending = Pending {
-            may_outrun_issue: matches!(op, Op::Submit { .. }) && id.is_issued(),
+            may_outrun_issue: matches!(op, Op::Submit { .. }) && id == id.as_issued(),
             id,
             caller,
             op,
@@ -115,15 +109,6 @@ impl Control {
             binding: call.binds.then(|| Binding {
                 watch: call.watch.clone(),
             }),
-            hushed: match call.origin {
-                Origin::Member(ticket) => self
-                    .members
-                    .term_of(ticket)
-                    .filter(|it| is_hushed(&self.cx, it.host)),
-                _ => None,
-            },
-            left_ms: (call.waits_until())
-                .map(|until| until.saturating_sub(self.cx.now()) / MILLISECOND),
             cut: call.cut.take(),
             waits_until: match call.origin {
                 Origin::Waiter(_, until) => until,
@@ -208,8 +193,6 @@ impl Control {
                 op,
                 hold: None,
                 binding: None,
-                hushed: None,
-                left_ms: None,
                 waits_until: 0,
                 cut: None,
             };

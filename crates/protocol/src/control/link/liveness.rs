@@ -9,8 +9,6 @@
 //!
 //! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
-use std::collections::BTreeSet;
-
 use super::{EAGER_REPEATS, Event, Link, PROBE, Peer};
 use crate::{HostId, MILLISECOND, Nanos, SECOND};
 
@@ -49,7 +47,6 @@ impl Link {
                     .unwrap_or(u32::MAX);
             }
         }
-        self.list_doubted();
         self.strained_tick = self.tick;
         self.forget_ticks = (2 * host_timeout / self.tick) as u32;
     }
@@ -113,30 +110,9 @@ impl Link {
 
     /// Another host has found this one silent.
     pub fn hear_rumour(&mut self, host: HostId) {
-        if let Some(peer) = self.peers.get_mut(&host) {
-            peer.rumoured = true;
-            self.doubted.insert(host);
-        }
-    }
-
-    /// At least the peers that are doubtful, rumoured or suspect, or have any silence. So a role need not ask
-    /// about each of its thousands.
-    pub fn doubted(&self) -> &BTreeSet<HostId> {
-        &self.doubted
-    }
-
-    fn list_doubted(&mut self) {
-        let doubted = self.peers.iter().filter(|(_, peer)| peer.is_doubted());
-        self.doubted = doubted.map(|(&host, _)| host).collect();
-    }
-
-    /// Returns how many things it looked at.
-    pub fn audit(&self) -> usize {
-        for (host, peer) in &self.peers {
-            assert!(peer.unexcused <= peer.silent);
-            assert!(!peer.is_doubted() || self.doubted.contains(host));
-        }
-        self.peers.len()
+        self.peers
+            .entry(host)
+            .and_modify(|peer| peer.rumoured = true);
     }
 
     /// Some peers that this host has found silent, and not heard from since.
@@ -206,8 +182,7 @@ impl Link {
     }
 
     pub fn probe(&mut self, now: Nanos, host: HostId) {
-        let peer = self.peer(now, host);
-        (peer.is_casual, peer.held_until) = (false, None);
+        self.peer(now, host).is_casual = false;
         if self.peer(now, host).outbound.len() == 0 {
             self.send(now, host, PROBE);
         }
@@ -354,7 +329,6 @@ impl Link {
         if self.peers.len() < self.peers.capacity() / 4 {
             self.peers.shrink_to_fit();
         }
-        self.list_doubted();
         let silent = self.peers.iter().filter(|(_, peer)| peer.silent > 1);
         let suspects = silent
             .map(|(&host, _)| host)

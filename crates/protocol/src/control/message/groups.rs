@@ -117,7 +117,7 @@ pub struct GroupAnswer {
     pub gap: Option<Gap>,
     /// When the group last lost a quorum.
     #[n(4)]
-    pub lost: Option<LossDate>,
+    pub lost_ms: Option<u64>,
 }
 
 /// To the old and new voters of a group, about the move that ends the generation which comes with it.
@@ -140,9 +140,9 @@ pub enum ToVoter {
         #[n(3)]
         summary: Summary,
     },
-    /// The mover has the copy, and has picked this host from the chain of this epoch. That boot answered its look.
+    /// The mover has the copy, and has picked this host from the chain of this epoch.
     #[n(2)]
-    Install(#[n(0)] Ballot, #[n(1)] Epoch, #[n(2)] Option<u32>),
+    Install(#[n(0)] Ballot, #[n(1)] Epoch),
     /// A numbered question for the copy, to the mover's own host.
     #[n(3)]
     Fetch(#[n(0)] u32, #[n(1)] Summary),
@@ -176,10 +176,7 @@ pub struct Inventory {
     pub is_partial: bool,
     /// When the group last lost a quorum.
     #[n(4)]
-    pub lost: Option<LossDate>,
-    /// See [`Chain::given_up`](crate::control::chain::Chain::given_up). A holder's chain must have that.
-    #[n(5)]
-    pub given_up: Option<u64>,
+    pub lost_ms: Option<u64>,
 }
 
 /// An unreleased register of a copy.
@@ -205,8 +202,6 @@ pub enum ToMover {
         /// Its disk was empty, and has since had no write of the root and no word of an operator.
         #[n(1)]
         was_empty: Option<bool>,
-        #[n(2)]
-        boot: u32,
     },
     #[n(1)]
     Sealed(#[n(0)] Box<Sealed>),
@@ -253,7 +248,7 @@ pub struct Sealed {
     pub bonds: Option<Bonds>,
     /// When the group last lost a quorum.
     #[n(11)]
-    pub lost: Option<LossDate>,
+    pub lost_ms: Option<u64>,
 }
 
 /// Follows all that a host of the last list has of the groups that were claimed.
@@ -286,15 +281,4 @@ pub enum Lineage {
     /// It cannot tell, as it was empty or had missed a list.
     #[n(2)]
     Unknown,
-}
-
-/// When a group lost a quorum, as keepers tell each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct LossDate {
-    /// By the clock of a keeper that found the loss. It is later than that of any earlier loss that it knew of.
-    #[n(0)]
-    pub ms: u64,
-    /// For how long keepers have run since.
-    #[n(1)]
-    pub age_ms: u64,
 }

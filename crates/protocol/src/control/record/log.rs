@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::Value;
 use super::receipt::{Receipt, Reopening};
 use super::sums::SourceSum;
-use super::term_list::TermList;
 use crate::codec::{self, Owned};
 use crate::control::config::MAX_BATCH_BYTES;
 use crate::control::packed::Packed;
@@ -68,16 +67,6 @@ const DROPPED: u64 = 8 << 32;
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
 
-/// A reading of the logical clock in milliseconds, wrapping, as every control datagram carries it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Date {
-    /// The reading at which its era began.
-    #[n(0)]
-    pub era: u32,
-    #[n(1)]
-    pub ms: u32,
-}
-
 /// A batch, a reroute, or a page of sums or notes, as it is stored and sent: encoded and compressed.
 /// Batches and reroutes are [positional], and pages are [tagged](codec).
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -92,9 +81,9 @@ pub struct Entry {
     /// The task that its batch is an attempt at.
     #[n(3)]
     pub task: Option<u32>,
-    /// The logical clock's reading when a steward took its call. Tag 4 had one with no era, in format 4.
-    #[n(6)]
-    pub date: Option<Date>,
+    /// The logical clock's reading when a steward took its call.
+    #[n(4)]
+    pub date: Option<u32>,
     /// Set if its call got no success before the log had its sources' sums. Releases before 0.7.0 gave no such promise.
     #[n(5)]
     pub is_binding: Option<bool>,
@@ -110,7 +99,7 @@ impl Entry {
     }
 
     pub fn pack_sums(number: u32, page: &[SourceSum]) -> Self {
-        Self::of_page(SUMS, number, &TermList(page.into()))
+        Self::of_page(SUMS, number, &page)
     }
 
     pub fn pack_readings(number: u32, page: &[Reading]) -> Self {
@@ -147,7 +136,7 @@ impl Entry {
     }
 
     /// A batch or a reroute, as a steward takes it at this reading of the logical clock.
-    pub fn taken_at(self, date: Date) -> Self {
+    pub fn taken_at(self, date: u32) -> Self {
         Self {
             date: Some(date),
             is_binding: Some(true),
@@ -298,7 +287,7 @@ impl Entry {
     pub fn expanded_bytes(&self) -> Option<u64> {
         let batch = self.unpack().map(|batch| batch.expanded_bytes());
         (batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes())))
-            .or_else(|| Some(size_of_val(&self.page::<TermList>(SUMS)?.0[..]) as u64))
+            .or_else(|| Some(size_of_val(&self.page::<Vec<SourceSum>>(SUMS)?[..]) as u64))
     }
 }
 
@@ -315,8 +304,6 @@ pub struct Log {
     reading_bytes: u64,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
-    /// Its record has gone back, so a drop may be one that the lost quorum overruled. Such a batch has no fate.
-    pub doubts_drops: bool,
 }
 
 impl Log {
@@ -347,8 +334,7 @@ impl Log {
     }
 
     pub fn saved_at(&self, batch: u32) -> Option<u32> {
-        let is_doubted = self.doubts_drops && self.find(DROPPED + u64::from(batch)).is_some();
-        self.find(SAVED + u64::from(batch)).filter(|_| !is_doubted)
+        self.find(SAVED + u64::from(batch))
     }
 
     pub fn lost_at(&self, batch: u32) -> Option<u32> {
@@ -356,7 +342,7 @@ impl Log {
     }
 
     pub fn dropped_at(&self, batch: u32) -> Option<u32> {
-        (self.find(DROPPED + u64::from(batch))).filter(|_| !self.doubts_drops)
+        self.find(DROPPED + u64::from(batch))
     }
 
     /// The position of the entry that has this one's kind and number.
@@ -388,8 +374,7 @@ impl Log {
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {
-        let entry = self.get(self.find(SUMS + u64::from(page))?);
-        Some(entry.page::<TermList>(SUMS)?.0)
+        self.get(self.find(SUMS + u64::from(page))?).page(SUMS)
     }
 
     pub fn since(&self, len: u32) -> Vec<Entry> {

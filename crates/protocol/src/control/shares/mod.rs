@@ -6,7 +6,6 @@
 //!    over hands out what the last one did.
 //! 2. **Each flow has one sender and one receiver** at each length of the log. Only a [reroute](routes) changes them.
 
-mod feeds;
 pub(super) mod footprint;
 #[cfg(test)]
 mod model;
@@ -20,7 +19,6 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use self::sizes::{declared, groups, total, width};
 use self::survey::Survey;
@@ -39,7 +37,7 @@ pub struct Part {
     pub batch: u32,
     #[n(1)]
     pub sends: Vec<Sends>,
-    #[cbor(n(2), with = "positional::field")]
+    #[n(2)]
     pub receives: Vec<Receives>,
     /// Declared bytes to receive.
     #[n(3)]
@@ -117,7 +115,7 @@ pub struct Retarget {
 pub struct Sends {
     #[cbor(n(0), with = "codec::arc")]
     pub targets: Arc<Targets>,
-    #[cbor(n(1), with = "feeds")]
+    #[n(1)]
     pub feeds: Vec<Feed>,
 }
 
@@ -131,17 +129,21 @@ pub struct Targets {
 }
 
 /// A source, whose flow to target `r` has index `first + r`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct Feed {
+    #[n(0)]
     pub first: u32,
+    #[cbor(n(1), with = "positional::field")]
     pub source: Source,
+    #[n(2)]
     pub late: bool,
     /// The declared total of its flows.
+    #[n(3)]
     pub bytes: Option<u64>,
 }
 
 /// One receiver's flows in one group.
-#[derive(Clone, Copy, Debug, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct Receives {
     #[n(0)]
     pub first: u32,

@@ -75,26 +75,24 @@ impl Plans {
     /// Those among the first `len` entries of the log.
     pub fn of(log: &Log, len: u32) -> Result<Self, Error> {
         let mut this = Self::default();
-        for position in log.reroutes().into_iter().filter(|&at| at < len) {
-            this.push(log, position)?;
+        for (at, position) in log
+            .reroutes()
+            .into_iter()
+            .filter(|&at| at < len)
+            .enumerate()
+        {
+            let reroute = log.get(position).unpack_reroute().ok_or_else(undecodable)?;
+            match reroute.moves().any(|one| one.flow.is_none()) {
+                true => this.general.push(at),
+                false => this.named.extend(
+                    reroute
+                        .moves()
+                        .filter_map(|one| Some((one.flow?.batch, at))),
+                ),
+            }
+            this.all.push(Plan::new(position, reroute));
         }
         Ok(this)
-    }
-
-    /// Adds the log's next reroute, which is at this position.
-    pub fn push(&mut self, log: &Log, position: u32) -> Result<(), Error> {
-        let reroute = log.get(position).unpack_reroute().ok_or_else(undecodable)?;
-        let at = self.all.len();
-        match reroute.moves().any(|one| one.flow.is_none()) {
-            true => self.general.push(at),
-            false => (self.named).extend(
-                reroute
-                    .moves()
-                    .filter_map(|one| Some((one.flow?.batch, at))),
-            ),
-        }
-        self.all.push(Plan::new(position, reroute));
-        Ok(())
     }
 
     pub fn len(&self) -> usize {
@@ -610,7 +608,7 @@ fn has_repeats<'a>(mut moves: impl Iterator<Item = &'a Move>) -> bool {
 #[test]
 fn a_move_widens_no_users_rights() {
     let plain = || Source::Extents {
-        extents: Default::default(),
+        extents: Vec::new(),
         crc32c: None,
     };
     let of = |user| Source::AsUser {
@@ -640,8 +638,8 @@ fn a_new_reroute_takes_effect_whole_and_with_its_callers_rights() {
         late: false,
         bytes: None,
     };
-    let receivers = (0..2).map(|host| Receiver { host, bytes: None }).collect();
-    let senders = [sender].into();
+    let receivers = [0, 1].map(|host| Receiver { host, bytes: None }).into();
+    let senders = vec![sender];
     let mut batch = Batch {
         groups: vec![Group { senders, receivers }],
     };

@@ -228,14 +228,12 @@ fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
 
 #[cfg(test)]
 mod tests {
-    use smallvec::smallvec;
-
     use super::*;
     use crate::manifest::{Group, Receiver, Sender, Source};
 
     fn batch(flows: &[(HostId, HostId, u64)]) -> Batch {
         let group = |&(from, to, bytes): &(HostId, HostId, u64)| Group {
-            senders: smallvec![Sender {
+            senders: vec![Sender {
                 host: from,
                 source: Source::Partitioned {
                     path: String::new(),
@@ -244,7 +242,7 @@ mod tests {
                 late: false,
                 bytes: Some(bytes),
             }],
-            receivers: smallvec![Receiver {
+            receivers: vec![Receiver {
                 host: to,
                 bytes: Some(bytes),
             }],

@@ -9,7 +9,6 @@
 
 #[cfg(test)]
 pub(super) mod golden;
-mod name;
 mod renew;
 mod returned;
 #[cfg(test)]
@@ -22,7 +21,6 @@ mod v4;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, btree_map};
 
-pub use self::name::Name;
 pub use self::returned::missed_records;
 use super::context::Records;
 use super::disk::{self, Found, Key, StoredCharge, StoredLists, StoredSlot, since_ms};

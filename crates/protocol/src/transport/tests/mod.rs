@@ -13,7 +13,6 @@ mod network;
 mod order;
 mod paths;
 mod port;
-mod slight;
 mod starving;
 mod strangers;
 

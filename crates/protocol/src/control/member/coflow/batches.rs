@@ -287,7 +287,6 @@ impl Member {
     ) {
         for (first, sum) in fates.sums {
             self.sources.let_go(cx, (net, &mut all.tokens), first, sum);
-            self.note_saved_source(cx, first);
             self.source_faults.edit(|all| all.remove(&first));
         }
         self.add_readings(fates.read);
@@ -365,7 +364,11 @@ impl Member {
         }
         for flow in flows {
             self.count(flow, None);
-            self.copies.forget_all(flow);
+            if let Some(doubts) = &mut self.content.doubts {
+                doubts.forget(flow);
+                doubts.aside.remove(&flow);
+                doubts.shelf.remove(&flow);
+            }
             self.incoming.remove(&flow);
             all.readers.refuse(cx, self.key_of(flow), failure);
             net.bar(self.key_of(flow), None);
@@ -386,10 +389,13 @@ impl Member {
         let saved = self.count(flow, None).or_else(|| net.take_saved(key));
         self.incoming.remove(&flow);
         let mut numbers = BTreeSet::from_iter(saved.map(|it| it.number).into_iter().chain([0]));
-        for other in self.copies.others(flow) {
-            numbers.extend(other.next.into_iter().chain([other.copy.number]));
+        if let Some(doubts) = &mut self.content.doubts {
+            doubts.forget(flow);
+            let shelf = doubts.shelf.remove(&flow).unwrap_or_default();
+            for other in doubts.aside.remove(&flow).into_iter().chain(shelf) {
+                numbers.extend(other.next.into_iter().chain([other.copy.number]));
+            }
         }
-        self.copies.forget_all(flow);
         net.bar(key, None);
         net.forget(key);
         for number in numbers {
@@ -452,7 +458,12 @@ impl Member {
     /// The batch, if this host has all its flows and doubts none.
     fn whole(&self, number: u32) -> Option<&Batch> {
         let batch = self.batches.as_ref()?.all.get(&number)?;
-        (batch.lacking == 0 && !batch.receives.is_empty() && !self.copies.any_unjudged_in(number))
+        let mut unjudged = self
+            .content
+            .doubts
+            .iter()
+            .flat_map(|it| it.unjudged.range(FlowId::all_of(number)));
+        (batch.lacking == 0 && !batch.receives.is_empty() && unjudged.next().is_none())
             .then_some(batch)
     }
 
@@ -634,8 +645,8 @@ impl Member {
             host: cause.host,
             ..Error::new(code_of_loss(cx, cause), message)
         };
-        match self.copies.aside(flow) {
-            Some(aside) => self.read_or_refuse(cx, flow, aside.copy, Some(error)),
+        match self.content.aside(flow) {
+            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
             None => self.deny(flow, error),
         }
     }

@@ -8,7 +8,8 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 
 use super::Member;
-use crate::control::context::Context;
+use crate::control::context::{Context, Flows};
+use crate::io::Output;
 use crate::transport::Port;
 use crate::{FlowId, Run};
 
@@ -79,8 +80,10 @@ impl Member {
         let has_flows = self.saved > 0 && !loan.is_for_sources;
         for flow in unneeded {
             if let Some(copy) = self.count(flow, None) {
-                net.forget(self.key_of(flow).with_copy(copy.number));
-                self.discard(cx, flow, copy);
+                let key = self.key_of(flow).with_copy(copy.number);
+                net.forget(key);
+                cx.output(Output::DiscardFlow(key));
+                self.content.doubts().forget(flow);
             }
         }
         if has_flows {

@@ -15,10 +15,7 @@ use crate::control::message::{Shortage, ToSteward, Whereabouts};
 use crate::control::shares::routes::wrong_host;
 use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{FlowId, HostId, Nanos, Run, Ticket};
-
-/// Longer than a request to the sources, a proof and a search take together.
-const PATIENCES_PER_REFUSAL: u64 = 16;
+use crate::{FlowId, HostId, Nanos, Run};
 
 #[derive(Default)]
 pub struct Denials {
@@ -27,8 +24,6 @@ pub struct Denials {
     asked: BTreeMap<FlowId, Option<Error>>,
     question: u64,
     borrowers: BTreeMap<FlowId, Borrower>,
-    /// What each loan was last refused with, and until when that stands while the flow is looked for afresh.
-    told: BTreeMap<(FlowId, Ticket), (Error, Nanos)>,
     /// The borrowers that have just come.
     new: Vec<FlowId>,
     /// The flows that have come with wrong bytes since the verdict.
@@ -44,7 +39,7 @@ struct Borrower {
 impl Member {
     fn is_at_hand(&self, flow: FlowId) -> bool {
         !self.incoming.contains_key(&flow)
-            || (self.copy_of(flow).is_some() && !self.copies.is_unproven(flow))
+            || (self.copy_of(flow).is_some() && !self.content.is_unproven(flow))
     }
 
     /// Refuses those who wait for a flow, unless it turns out that some place may have it.
@@ -133,7 +128,7 @@ impl Member {
         );
         // Other places get flows only from a receiver that has had them.
         let is_only_place =
-            self.failure().is_some() && self.derived_from.is_none() && self.content.first_hand;
+            self.failure().is_some() && self.copy_of.is_none() && self.content.first_hand;
         let claims = Vec::from_iter(
             flows
                 .iter()
@@ -144,7 +139,7 @@ impl Member {
             && claims.is_none()
             && flows
                 .iter()
-                .all(|&it| self.copies.others(it).next().is_none());
+                .all(|&it| self.other_copies(it).next().is_none());
         match self.term().filter(|_| !is_known) {
             Some(term) => {
                 let seek = ToSteward::Seek(self.ticket, question, Run::cover(flows), claims);
@@ -174,8 +169,8 @@ impl Member {
                     .map(|flow| (flow, whereabouts)),
             );
         }
-
-        let unread = BTreeSet::from_iter(self.copies.doubted().map(|it| it.0));
+        let unread = self.content.doubts.iter().flat_map(|it| it.doubted());
+        let unread = BTreeSet::from_iter(unread.map(|it| it.0));
         for (flow, cause) in asked {
             if self.is_at_hand(flow) {
                 continue;
@@ -253,7 +248,7 @@ impl Member {
             .and_then(|it| it.borrowers.get_mut(&flow))
             && it.answer.is_none()
         {
-            // It asks several times meanwhile.
+            // It asks several times meanwhile, and needs the answers of all holders in one turn.
             (it.answer, it.until) = (Some(error.clone()), cx.now() + cx.link().patience());
         }
     }
@@ -283,30 +278,11 @@ impl Member {
     pub(super) fn forget_borrowers(&mut self, cx: &Context) {
         if let Some(denials) = &mut self.denials {
             denials.borrowers.retain(|_, it| cx.now() < it.until);
-            denials.told.retain(|_, it| cx.now() < it.1);
         }
     }
 
-    /// What to tell a loan of a flow that cannot be served now. [`Self::tend_denials`] must follow.
-    ///
-    /// Its read ends only once every holder refuses in one turn, and each finds its refusal at its own time.
-    pub fn tell_loan(&mut self, cx: &Context, flow: FlowId, loan: Ticket) -> Shortage {
-        let shortage = self.tell_borrower(cx, flow);
-        let told = &mut self.denials.get_or_insert_default().told;
-        match (&shortage, told.get(&(flow, loan))) {
-            (Shortage::Lasting(error), _) => {
-                let until = cx.now() + PATIENCES_PER_REFUSAL * cx.link().patience();
-                told.insert((flow, loan), (error.clone(), until));
-            }
-            (Shortage::Passing, Some((error, until))) if cx.now() < *until => {
-                return Shortage::Lasting(error.clone());
-            }
-            (Shortage::Passing, _) => {}
-        }
-        shortage
-    }
-
-    fn tell_borrower(&mut self, cx: &Context, flow: FlowId) -> Shortage {
+    /// What to tell a borrower of a flow that cannot be served now. [`Self::tend_denials`] must follow.
+    pub fn tell_borrower(&mut self, cx: &Context, flow: FlowId) -> Shortage {
         let doubt = self.doubt(cx);
         if !self.incoming.contains_key(&flow) {
             let message = format!("host {} has no former copy of the flow", cx.host());

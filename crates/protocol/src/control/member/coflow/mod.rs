@@ -19,7 +19,6 @@ mod report;
 mod reroute;
 mod restored;
 mod room;
-mod saved_terms;
 mod shelf;
 mod sizes;
 mod terms;
@@ -40,23 +39,21 @@ use self::readings::Read;
 use self::reroute::Rerouted;
 pub use self::restored::Completion;
 use self::restored::Remembrance;
-use self::saved_terms::MissingTerms;
 use self::terms::Terms;
 use super::content::Content;
-use super::copy_states::CopyStates;
 use super::ledger::Charge;
 use super::resources::Resources;
 use super::room::Room;
 use super::sources::Sources;
 use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::turns::Chore;
-use crate::control::context::{Context, Records, Timer};
+use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::Excuse;
 use crate::control::register::Ballot;
 use crate::control::shares::Receives;
-use crate::io::FlowCopy;
+use crate::io::{FlowCopy, Output};
 use crate::request::Error;
 use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
@@ -69,20 +66,18 @@ pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
     /// The coflow's own ticket, if this one names a [copy](crate::control::record::holdings) or a loan.
-    pub derived_from: Option<Box<Ticket>>,
+    pub copy_of: Option<Box<Ticket>>,
     denials: Option<Box<Denials>>,
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
-    /// Since its last share, it has been told that the record has no place for the flows that it has.
-    pub is_unlisted: bool,
     /// Its disks may have flows that a restored record does not name.
     may_have_forgotten_flows: bool,
-    pub remembrance: Remembrance,
+    remembrance: Remembrance,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
-    /// The number of the last departure that it has read its flows for, and whether it had a verdict then.
-    prepared: Option<(u32, bool)>,
+    /// The number of the last departure that it has read its flows for.
+    prepared: Option<u32>,
     /// By sender, the last departure that it was asked to vouch for, with the flows if it has yet to look at them.
     vouchings: Sparse<BTreeMap<HostId, (u32, Vec<crate::Run>)>>,
     /// The host's running time when it joined.
@@ -104,7 +99,6 @@ pub struct Member {
     /// Those that have been, until the verdict. Shorter copies may yet take the place of theirs.
     met: Sparse<Vec<(u32, Receives)>>,
     pub content: Content,
-    copies: CopyStates,
     pub sources: Sources,
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
@@ -113,7 +107,6 @@ pub struct Member {
     read: Option<Box<Read>>,
     proofs: Option<Box<Proofs>>,
     terms: Option<Box<Terms>>,
-    missing_terms: Option<Box<MissingTerms>>,
     /// The verdict's terms that the log has, as a share after it has told them.
     logged_terms: Sparse<BTreeMap<FlowId, Digest>>,
     /// Of its last order, and its last share.
@@ -126,8 +119,6 @@ pub struct Member {
     reported_sum: Option<Digest>,
     /// Whether the steward takes it to be reading flows back, once that has mattered.
     told_reading: Option<bool>,
-    /// Its last report said that a disk may yet bring flows.
-    told_doubt: bool,
     report_at: Option<Nanos>,
     /// A client wants the next report, so it is worth looking at every flow for a holdup.
     pub polled: bool,
@@ -153,10 +144,9 @@ impl Member {
         Self {
             id,
             ticket,
-            derived_from: None,
+            copy_of: None,
             loan: None,
             is_relieved: false,
-            is_unlisted: false,
             may_have_forgotten_flows: false,
             remembrance: Remembrance::default(),
             excuse: None,
@@ -177,7 +167,6 @@ impl Member {
             declared: Sparse::default(),
             met: Sparse::default(),
             content: Content::default(),
-            copies: CopyStates::default(),
             sources: Sources::new(ticket),
             room: Room::default(),
             rerouted: None,
@@ -185,7 +174,6 @@ impl Member {
             read: None,
             proofs: None,
             terms: None,
-            missing_terms: None,
             logged_terms: Sparse::default(),
             serial: 0,
             brief_serial: 0,
@@ -194,7 +182,6 @@ impl Member {
             reported: None,
             reported_sum: None,
             told_reading: None,
-            told_doubt: false,
             report_at: None,
             polled: false,
             fetch_at: None,
@@ -228,8 +215,7 @@ impl Member {
             self.room.saved,
             saved().map(|(_, meta)| meta.length).sum::<u64>()
         );
-        let copies = self.copies.audit(|flow| self.copy_of(flow));
-        1 + self.incoming.len() + copies + self.sources.audit()
+        1 + self.incoming.len() + self.sources.audit()
     }
 
     pub fn failure(&self) -> Option<&Error> {
@@ -337,7 +323,6 @@ impl Member {
         self.forget_borrowers(cx);
         self.retry_if_due(cx, all);
         self.repair_batches(cx, all, net);
-        self.ask_for_terms(cx);
         if self.review_deadline().is_some_and(|at| at <= cx.now()) {
             self.settle(cx, all, net);
         }
@@ -366,9 +351,8 @@ impl Member {
             self.fetch_at,
             self.batches.as_ref().and_then(|it| it.repair_at),
             self.sources.deadline(),
-            self.copies.deadline(),
+            self.content.deadline(),
             self.proofs_deadline(),
-            self.missing_terms.as_ref().map(|it| it.deadline()),
             self.review_deadline(),
             self.room.deadline(),
             self.tie.ask_at(),
@@ -381,7 +365,7 @@ impl Member {
         !self.lacks_flows() && !self.sources.is_busy()
     }
 
-    /// Frees everything that the coflow has on this host, but for its flows.
+    /// Frees everything that the coflow has on this host.
     pub fn leave(mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         net.close(self.ticket);
         self.sources.close_all(cx, (net, &mut all.tokens));
@@ -391,7 +375,7 @@ impl Member {
         all.stored.remove(&self.ticket);
         all.damaged.remove(&self.ticket);
         all.rejoining.remove(&self.ticket);
-
+        cx.output(Output::Discard(self.ticket));
         cx.erase(Key::Member(self.ticket));
         if self.admission.is_stored() {
             cx.erase(Key::Admitted(self.ticket));

@@ -25,13 +25,11 @@ impl Member {
         share: Share,
     ) {
         match brief.role {
-            Some(Role::Copy(coflow) | Role::Loan(coflow)) => {
-                self.derived_from = Some(Box::new(coflow))
-            }
+            Some(Role::Copy(coflow) | Role::Loan(coflow)) => self.copy_of = Some(Box::new(coflow)),
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
-        self.remembrance.was_disowned = false;
+        self.remembrance.was_open = brief.was_open;
         let has_gone_back = brief.has_gone_back == Some(true);
         if has_gone_back {
             brief.decision = self.note_gone_back(cx, all, &share);
@@ -58,10 +56,7 @@ impl Member {
             Some(brief.ballot.host),
             Watch::Loose,
         );
-        (self.excuse, self.is_unlisted) = (None, false);
-        self.rerouted
-            .iter_mut()
-            .for_each(|it| it.was_cleared = false);
+        self.excuse = None;
         self.vouchings.clear();
         self.seek_again();
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
@@ -183,7 +178,7 @@ impl Member {
         match order {
             Order::Add(share) => {
                 // An independent coflow's excuse is only for the batches that it has handed on.
-                (self.excuse).take_if(|_| self.derived_from.is_none() && self.batches.is_none());
+                (self.excuse).take_if(|_| self.copy_of.is_none() && self.batches.is_none());
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
                 let admitted = match self.takes_no_more(cx) {
                     true => Err(draining(cx)),
@@ -198,7 +193,7 @@ impl Member {
                         self.take_on(cx, all, net, share, (!self.is_decided()).then_some(again));
                         self.settle(cx, all, net);
                         self.fetch_unsaved(cx, doubted);
-                        if self.derived_from.is_some() {
+                        if self.copy_of.is_some() {
                             // Its flows may have come first, and it has no check of sources to report.
                             self.report_sum(cx);
                         }
@@ -355,7 +350,7 @@ impl Member {
                 net.close_and_count(self.ticket);
                 self.sources.close_all(cx, (net, &mut all.tokens));
             }
-            if self.derived_from.is_some() {
+            if self.copy_of.is_some() {
                 self.content.revised = decision.revised;
             } else if self.content.has_fed || !self.content.first_hand {
                 // Its lot may have copies, which are now compared with it.
@@ -388,8 +383,8 @@ impl Member {
             self.take_proofs(read);
         }
         self.settle_former_copies(cx, net);
-        let aside = self.copies.asides().map(|it| it.0);
-        for flow in Vec::from_iter(aside.chain(all.readers.flows(self.ticket))) {
+        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
+        for flow in Vec::from_iter(aside.copied().chain(all.readers.flows(self.ticket))) {
             self.try_spares(cx, all, net, flow);
         }
         self.settle(cx, all, net);

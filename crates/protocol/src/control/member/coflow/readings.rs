@@ -53,11 +53,11 @@ impl Member {
                 .get_or_insert_default()
                 .terms
                 .insert(flow, (term, true));
-            if let Some(copy) = self
+            if self
                 .copy_of(flow)
-                .filter(|&it| !self.fits_reading(flow, it))
+                .is_some_and(|it| !self.fits_reading(flow, it))
             {
-                self.copies.question(flow, copy);
+                self.content.doubts().question(flow);
             }
         }
     }
@@ -88,7 +88,7 @@ impl Member {
 
     /// Whether it is a receiver of an ordinary coflow that has no verdict.
     pub fn goes_by_readings(&self) -> bool {
-        self.batches.is_none() && self.derived_from.is_none() && !self.is_decided()
+        self.batches.is_none() && self.copy_of.is_none() && !self.is_decided()
     }
 
     /// Such a receiver takes a loan for a reader.

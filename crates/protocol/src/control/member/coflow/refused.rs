@@ -13,9 +13,7 @@ impl Member {
     pub fn may_have_saved(&self) -> bool {
         let has_older_bytes = !self.content.first_hand && self.room.charge.written > 0;
         let is_receiver = self.admission.is_stored() && !self.incoming.is_empty();
-        // A reroute may have taken all its flows, whose last copies it may still have.
-        let has_set_aside = self.copies.shelved().next().is_some();
-        self.saved > 0 || has_older_bytes || is_receiver || has_set_aside
+        self.saved > 0 || has_older_bytes || is_receiver
     }
 
     /// Stops a draft that cannot be admitted any more, and gives back all room that holds no bytes.

@@ -27,8 +27,6 @@ pub struct Rerouted {
     /// See [`Member::former_bytes`] and [`Member::is_revived`].
     pub former_bytes: u64,
     pub revived: BTreeSet<FlowId>,
-    /// It has deleted the former copies that the gate let go, since its last share.
-    pub was_cleared: bool,
     /// The flows that have had another sender, and whether their first bytes may still be that one's.
     inherited: FxHashMap<FlowId, bool>,
 }
@@ -62,7 +60,7 @@ impl Member {
         let known = |index| self.incoming.contains_key(&FlowId { batch, index });
         (self.rerouted.as_ref()).is_some_and(|rerouted| rerouted.batches.contains(&batch))
             // A copy's lot may have gained flows of the batch since.
-            || (part.incoming().next().is_some_and(known) && (self.derived_from.is_none() || part.incoming().all(known)))
+            || (part.incoming().next().is_some_and(known) && (self.copy_of.is_none() || part.incoming().all(known)))
             || self.sources.has(part)
     }
 
@@ -130,12 +128,13 @@ impl Member {
         for &(index, sender) in &change.barred {
             net.bar(self.key_of(flow(index)), Some(sender));
             (self.rerouted.get_or_insert_default().inherited).insert(flow(index), true);
-            if self
-                .copies
-                .claim_on(flow(index))
-                .is_some_and(|it| it.1 == sender)
+            if let Some(doubts) = &mut self.content.doubts
+                && doubts
+                    .claims
+                    .get(&flow(index))
+                    .is_some_and(|claim| claim.1 == sender)
             {
-                self.copies.take_claim(flow(index));
+                doubts.claims.remove(&flow(index));
             }
         }
         for &first in &change.closing {

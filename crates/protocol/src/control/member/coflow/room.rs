@@ -251,7 +251,7 @@ impl Member {
 
     /// The tenant, if its limits apply. A holder that fetches a complete coflow again has been within them already.
     fn limiting_tenant(&self) -> Option<&str> {
-        let has_had_all = self.derived_from.is_none() || self.room.was_whole;
+        let has_had_all = self.copy_of.is_none() || self.room.was_whole;
         Some(&*self.tenant).filter(|_| !(self.is_complete() && has_had_all))
     }
 
@@ -291,7 +291,7 @@ impl Member {
         may_pass: bool,
     ) {
         // Another host may have room for a copy that a verdict waits for.
-        let longest = match self.derived_from.is_some() && !self.is_decided() {
+        let longest = match self.copy_of.is_some() && !self.is_decided() {
             // Its source keeps the room of its other flows meanwhile, and will try again in its turn.
             _ if self.loan.as_ref().is_some_and(|it| it.is_for_sources) => SECOND,
             true => 2 * cx.link().patience(),

@@ -11,7 +11,7 @@ use super::Member;
 
 use crate::control::context::Context;
 use crate::control::member::choice::choice_that_makes;
-use crate::control::member::content::term;
+use crate::control::member::content::{Aside, term};
 use crate::control::member::resources::Resources;
 use crate::control::message::ToSteward;
 use crate::control::record::sums::ContentSum;
@@ -59,17 +59,21 @@ impl Member {
         // The log has the terms of each saved batch that may have had two.
         let has_one_version = self.is_saved_batch(flow.batch);
         let saved =
-            (self.copy_of(flow)).filter(|_| has_one_version || !self.copies.is_unproven(flow));
+            (self.copy_of(flow)).filter(|_| has_one_version || !self.content.is_unproven(flow));
         let aside = self
-            .copies
+            .content
             .aside(flow)
             .filter(|it| has_one_version || !it.unproven);
-        let shelf = self.copies.shelf(flow).into_iter();
+        let shelf = self.shelf_of(flow).iter();
         let shelf =
             shelf.filter(|it| has_one_version || (!it.unproven && !self.is_suspect(flow, it.copy)));
-        let others = aside.into_iter().chain(shelf).map(|it| it.copy);
+        let others = aside.iter().chain(shelf).map(|it| it.copy);
         let mut trusted = saved.into_iter().chain(others).filter(FlowCopy::fits_stamp);
         (known.copied().or_else(|| self.proof(flow))).or_else(|| term(flow, trusted.next()?))
+    }
+
+    pub(super) fn other_copies(&self, flow: FlowId) -> impl Iterator<Item = Aside> {
+        (self.content.aside(flow).into_iter()).chain(self.shelf_of(flow).iter().copied())
     }
 
     pub(super) fn answer(&self, flow: FlowId) -> Option<&Answer> {
@@ -79,14 +83,14 @@ impl Member {
     /// Whether some flow's term must come from this host's sum, which takes all the others.
     pub(super) fn needs_own_sum(&self) -> bool {
         let has_answers = self.terms.as_ref().is_some_and(|it| !it.answers.is_empty());
-        has_answers || self.copies.any_unproven()
+        has_answers || (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty())
     }
 
     /// A sender has vouched for this term of a flow that is saved. [`Member::settle`] must follow.
     pub(super) fn on_vouched(&mut self, flow: FlowId, term: Digest) {
-        if self.copies.is_unproven(flow) {
+        if self.content.is_unproven(flow) {
             self.terms.get_or_insert_default().known.insert(flow, term);
-            self.copies.make_due([flow]);
+            self.content.doubts().due.push(flow);
         }
     }
 
@@ -98,7 +102,7 @@ impl Member {
         flow: FlowId,
         answer: Answer,
     ) {
-        let is_open = self.incoming.get(&flow) == Some(&None) || self.copies.is_unproven(flow);
+        let is_open = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
         if self.repairs(flow.batch) && is_open {
             let terms = self.terms.get_or_insert_default();
             terms.answers.insert(flow, (answer, cx.now()));
@@ -143,12 +147,14 @@ impl Member {
         (self.present_term(flow)).filter(|_| is_fixed && self.proved_term(flow).is_none())
     }
 
-    /// The terms that these flows seem to have. With false, it has begun to read others for their digests.
-    pub(super) fn guess_terms(
+    /// It does not answer while it reads a flow for its digest.
+    pub fn tell_guesses(
         &mut self,
         cx: &mut Context,
+        steward: HostId,
+        question: u64,
         flows: Vec<Run>,
-    ) -> (Vec<(FlowId, Digest)>, bool) {
+    ) {
         let (mut terms, mut is_ready) = (Vec::new(), self.term().is_some());
         for flow in flows.into_iter().flat_map(Run::flows) {
             if let Some(term) = self.proved_term(flow).or(self.present_term(flow)) {
@@ -158,18 +164,7 @@ impl Member {
                 is_ready = false;
             }
         }
-        (terms, is_ready)
-    }
-
-    /// It does not answer while it reads a flow for its digest.
-    pub fn tell_guesses(
-        &mut self,
-        cx: &mut Context,
-        steward: HostId,
-        question: u64,
-        flows: Vec<Run>,
-    ) {
-        if let (terms, true) = self.guess_terms(cx, flows) {
+        if is_ready {
             cx.tell_steward(
                 steward,
                 self.id,
@@ -189,7 +184,7 @@ impl Member {
             self.terms.get_or_insert_default().known.insert(flow, term);
             self.call_off_denial(flow);
             match self.copy_of(flow) {
-                Some(_) => self.copies.make_due([flow]),
+                Some(_) => self.content.doubts().due.push(flow),
                 None => self.fetch_at = Some(cx.now()),
             }
         }
@@ -198,7 +193,8 @@ impl Member {
 
     /// The unproven flows whose senders should be asked, for the sake of readers.
     pub(super) fn unasked(&self) -> impl Iterator<Item = FlowId> {
-        let unproven = self.copies.unproven().take_while(|_| self.is_complete());
+        let doubts = self.content.doubts.iter().filter(|_| self.is_complete());
+        let unproven = doubts.flat_map(|doubts| doubts.unproven.iter().copied());
         // A silent sender may return, and to ask it costs nothing.
         let is_silent = |it: &Answer| it.as_ref().is_err_and(|it| it.code == Code::HostLost);
         unproven.filter(move |&flow| self.answer(flow).is_none_or(is_silent))
@@ -220,7 +216,8 @@ impl Member {
         }
         terms.answers.retain(|_, it| !is_old(it));
         terms.has_read_shelf = false;
-        for other in Vec::from_iter(self.copies.asides().map(|it| it.0)) {
+        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
+        for other in Vec::from_iter(aside.copied()) {
             self.retry_aside(cx, other);
         }
     }
@@ -264,16 +261,16 @@ impl Member {
             Finding::Awaits => None,
             Finding::Fails(error) => Some(error),
         };
-
+        let unproven = self.content.doubts.iter().flat_map(|it| &it.unproven);
         let can_be_judged = |&flow: &FlowId| {
-            let is_being_read = |copy| self.copies.is_being_read(flow, copy);
+            let is_being_read = |copy| self.is_being_read(flow, copy);
             !self.copy_of(flow).is_none_or(is_being_read) && self.right_term(flow).is_some()
         };
-        let due = Vec::from_iter(self.copies.unproven().filter(can_be_judged));
+        let due = Vec::from_iter(unproven.copied().filter(can_be_judged));
         let terms = self.terms.get_or_insert_default();
         terms.is_review_due = !due.is_empty();
         terms.failure.clone_from(&failure);
-        self.copies.make_due(due);
+        self.content.doubts().due.extend(due);
         let mut answers = self.terms.iter().flat_map(|it| &it.answers);
         if answers.any(|(&flow, it)| self.copy_of(flow).is_none() && self.is_right(flow, &it.0)) {
             self.fetch_at = Some(cx.now());
@@ -315,7 +312,7 @@ impl Member {
             }
         }
         let error_of = |flow| self.answer(flow)?.as_ref().err();
-        if self.copies.any_being_read() {
+        if (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty()) {
             Finding::Awaits
         } else if let Some(error) = lacking.into_iter().find_map(error_of) {
             Finding::Fails(error.clone())
@@ -330,7 +327,7 @@ impl Member {
 
     /// Those of the flow's copies, and then the one that its sender has now.
     fn possible_terms(&self, flow: FlowId) -> Vec<Digest> {
-        let others = self.copies.others(flow).map(|it| it.copy);
+        let others = self.other_copies(flow).map(|it| it.copy);
         let copies = self.copy_of(flow).into_iter().chain(others);
         let told = self.answer(flow).and_then(|it| it.as_ref().ok()).copied();
         let mut terms = Vec::new();
@@ -345,11 +342,7 @@ impl Member {
     /// The flow's copies that have no digest, and have not failed a reading for one.
     fn unread_copies(&self, flow: FlowId) -> impl Iterator<Item = (FlowId, FlowCopy)> {
         let reads_shelf = self.terms.as_ref().is_some_and(|it| !it.has_read_shelf);
-        let shelf = self
-            .copies
-            .shelf(flow)
-            .into_iter()
-            .filter(move |_| reads_shelf);
+        let shelf = self.shelf_of(flow).iter().filter(move |_| reads_shelf);
         let copies = self
             .copy_of(flow)
             .into_iter()
@@ -381,7 +374,7 @@ impl Member {
             self.right_term(flow).is_some(),
         );
         let error = match (answer, failure) {
-            _ if is_saved && (is_known || !self.copies.is_unproven(flow)) => return,
+            _ if is_saved && (is_known || !self.content.is_unproven(flow)) => return,
             (Err(error), _) if !is_saved => error.clone(),
             _ if self.is_right(flow, answer) => return,
             _ if is_known => self.disproved(cx),
@@ -389,13 +382,9 @@ impl Member {
             (_, Some(error)) => error.clone(),
             (_, None) => return,
         };
-        let error = match error.code {
-            Code::DataLost if is_saved => unprovable(cx),
-            _ => error,
-        };
 
-        match self.copies.aside(flow).filter(|_| !is_saved) {
-            Some(aside) => self.read_or_refuse(cx, flow, aside.copy, Some(error)),
+        match self.content.aside(flow).filter(|_| !is_saved) {
+            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
             None => self.deny(flow, error),
         }
     }
@@ -433,14 +422,4 @@ impl Member {
             terms.answers.remove(&flow);
         }
     }
-}
-
-/// An old disk can have a copy of another version, and only the other flows could show that this one is not.
-fn unprovable(cx: &Context) -> Error {
-    let message = format!(
-        "host {} has a copy of the flow that may not be the verdict's, and the flows or sources that could prove it are \
-         lost or have changed. `tagflow rescue` there copies it out, unconfirmed",
-        cx.host()
-    );
-    Error::new(Code::DataLost, message).at(cx.host())
 }

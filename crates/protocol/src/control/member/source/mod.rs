@@ -223,7 +223,7 @@ impl Source {
     }
 
     fn extents(&self) -> &[Extent] {
-        self.files.extents()
+        extents(&self.files)
     }
 
     /// For an opening that has been accepted. With `is_free`, it had no sum to be compared with.
@@ -262,7 +262,7 @@ impl Source {
         }
         let mut files = self.files.clone();
         let ends = self.ends.iter().filter(|_| may_grow);
-        for (extent, end) in files.extents_mut().into_iter().flatten().zip(ends) {
+        for (extent, end) in extents_of(&mut files).into_iter().flatten().zip(ends) {
             extent
                 .length
                 .get_or_insert(end.saturating_sub(extent.offset));
@@ -503,6 +503,23 @@ impl Source {
             None => key.flow.index.wrapping_add(part as u32),
         };
         key
+    }
+}
+
+fn extents(source: &manifest::Source) -> &[Extent] {
+    match source.unwrapped() {
+        manifest::Source::Extents { extents, .. } => extents,
+        _ => &[],
+    }
+}
+
+fn extents_of(source: &mut manifest::Source) -> Option<&mut Vec<Extent>> {
+    match source {
+        manifest::Source::Extents { extents, .. } => Some(extents),
+        manifest::Source::AsUser { source, .. } | manifest::Source::Final { source } => {
+            extents_of(source)
+        }
+        _ => None,
     }
 }
 

@@ -7,14 +7,13 @@ use crate::{MILLISECOND, SECOND};
 fn one_flow(host: HostId) -> Batch {
     let (path, index, bytes) = ("data".into(), "index".into(), Some(1));
     let (source, late) = (Source::Partitioned { path, index }, false);
-    let senders = [Sender {
+    let senders = vec![Sender {
         host,
         source,
         late,
         bytes,
-    }]
-    .into();
-    let receivers = [Receiver { host, bytes }].into();
+    }];
+    let receivers = vec![Receiver { host, bytes }];
     Batch {
         groups: vec![Group { senders, receivers }],
     }

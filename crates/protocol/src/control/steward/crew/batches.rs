@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::dealing::{of_flows, parts_of, sources_of};
 use super::heirs::{Reach, Succession};
 use super::sums::sum_of;
-use super::{Crew, Mark, MemberView};
+use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::fates::{BatchWord, Dropped, Fates};
@@ -273,7 +273,7 @@ impl Crew {
         let Some(at) = self.find(from).filter(|_| ticket == self.ticket()) else {
             return;
         };
-        self.members.edit(at).hear_from();
+        self.members[at].hear_from();
         if !self.has_briefed(from, brief) {
             return;
         }
@@ -320,7 +320,7 @@ impl Crew {
             && let Some(batches) = &self.batches
         {
             batches.tell((log, self.shared), parts, &mut fates);
-            self.members.edit(at).order(cx, ticket, Order::Fates(fates));
+            self.members[at].order(cx, ticket, Order::Fates(fates));
         }
     }
 
@@ -475,10 +475,10 @@ impl Crew {
         };
         let tally = batches.untrack(number);
         for (host, parts) in parts {
-            let Some(mut member) = self.members.edit_host(host) else {
+            let Ok(at) = self.members.binary_search_by_key(&host, |it| it.host) else {
                 continue;
             };
-            let mut fates = Box::<Fates>::default();
+            let (member, mut fates) = (&mut self.members[at], Box::<Fates>::default());
             batches.tell((log, self.shared), &parts, &mut fates);
             if is_drop {
                 member.rouse(cx);
@@ -572,10 +572,10 @@ impl Crew {
 
     /// Whether every member that answers has acted on the drops that it was told of.
     pub fn has_heard_drops(&self, cx: &Context) -> bool {
-        self.members.marked(Mark::MissesDrop).all(|it| {
+        self.members.iter().all(|it| {
             let has_refused =
                 (self.batches.as_ref()).is_some_and(|all| all.refusal(it.host).is_some());
-            has_refused || cx.link().is_silent(it.host)
+            it.heard_serial >= it.drop_serial || has_refused || cx.link().is_silent(it.host)
         })
     }
 }

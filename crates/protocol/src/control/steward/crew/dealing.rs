@@ -122,7 +122,8 @@ impl Crew {
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
-        self.members.reserve(parts.len());
+        self.members
+            .reserve_exact(parts.len().saturating_sub(self.members.len()));
         // A host joins an independent coflow with no part, so that it takes or refuses each batch on its own.
         for &host in parts.keys() {
             let Some(batches) = &self.batches else { break };
@@ -149,7 +150,7 @@ impl Crew {
             if let Some(batches) = &mut self.batches {
                 batches.set_refusal(host, batches.refusal(host).cloned());
             }
-            let (mut member, parts) = (self.members.edit(at), vec![part]);
+            let (member, parts) = (&mut self.members[at], vec![part]);
             if member.checked >= member.shared {
                 member.checked = position;
             }
@@ -200,7 +201,7 @@ impl Crew {
                     Sending::First
                 };
                 if let Some(at) = self.find(host).filter(|_| unawaited.contains(&host)) {
-                    self.members.edit(at).awaited_since = cx.now();
+                    self.members[at].awaited_since = cx.now();
                 }
                 self.join(cx, record, Phase::Admitted, sending, host, hand);
             }
@@ -363,11 +364,11 @@ impl Crew {
         let again = sending == Sending::Again;
         // A member that takes a share for an earlier boot's, key and all, doubts what readers have seen.
         let confirmed = phase == Phase::Admitted && (again || cx.greetings.has_answered(host));
-        self.has_shared_again |= self.has(host);
-        let at = self.find(host).unwrap_or_else(|| {
+        let at = self.members.partition_point(|member| member.host < host);
+        if !self.has(host) {
             cx.rewatch(None, Some(host), Watch::Loose);
-            self.members.add(host)
-        });
+            self.members.insert(at, MemberView::default());
+        }
         self.rounds.edit(|all| all.remove(&host));
         self.forget_reopenings_of(host);
         if let Some(batches) = &mut self.batches {
@@ -375,7 +376,7 @@ impl Crew {
         }
         self.stir(host);
         self.compare_again();
-        let mut member = self.members.edit(at);
+        let member = &mut self.members[at];
         member.rouse(cx);
         let received = member.receives;
         *member = MemberView {
@@ -422,7 +423,6 @@ impl Crew {
             key: confirmed.then_some(record.key),
             label: record.label.clone(),
             lease_ms: record.lease.shortest_ms(),
-            permit_ms: record.lease.permit_ms,
             kept: confirmed && record.lease.keeps_flows(),
             decision: member.decision(record),
             again,
@@ -430,6 +430,7 @@ impl Crew {
             sealed: record.sealed,
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
+            was_open: record.whole.is_none(),
             is_undecided: None,
             has_gone_back: record.has_gone_back().then_some(true),
             role: record.is_relieved(host).then_some(Role::Relieved),

@@ -185,9 +185,7 @@ impl Crew {
                 },
             );
             if let Some(at) = self.find(heir) {
-                self.members
-                    .edit(at)
-                    .order(cx, ticket, Order::Fates(fates.into()));
+                self.members[at].order(cx, ticket, Order::Fates(fates.into()));
             }
         }
     }
@@ -240,12 +238,12 @@ impl Crew {
             owed: Vec::from_iter((!was_owed).then_some(batch)),
             ..Fates::default()
         };
-        let mut formers = succession.formers.clone();
-        formers.sort_unstable();
-        for former in formers {
-            if let Some(mut former) = self.members.edit_host(former) {
-                former.order(cx, ticket, Order::Fates(fates.clone().into()));
-            }
+        for former in self
+            .members
+            .iter_mut()
+            .filter(|it| succession.formers.contains(&it.host))
+        {
+            former.order(cx, ticket, Order::Fates(fates.clone().into()));
         }
     }
 

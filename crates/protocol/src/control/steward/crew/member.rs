@@ -107,11 +107,6 @@ impl MemberView {
         self.is_saved() && (self.receives == 0 || self.content.is_some())
     }
 
-    /// Whether it has said all that a verdict needs, if that has its word on its sources or can do without.
-    pub(super) fn has_reported(&self, has_opened: bool) -> bool {
-        self.has_content() && has_opened && !self.owes_check()
-    }
-
     /// One whose sources have all been rerouted owes none.
     pub(super) fn owes_check(&self) -> bool {
         self.is_in_debt && self.sends > 0 && !self.is_settled

@@ -163,7 +163,7 @@ impl Crew {
             label: record.label.clone(),
             key: (decision.is_some() || record.has_gone_back()).then_some(record.key),
             lease_ms: record.lease.shortest_ms(),
-            permit_ms: record.lease.permit_ms,
+            was_open: record.whole.is_none(),
             is_undecided: (decision.is_some() && record.verdict.is_none()).then_some(true),
             kept: record.lease.keeps_flows(),
             decision,

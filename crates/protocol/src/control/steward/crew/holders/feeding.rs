@@ -210,15 +210,7 @@ impl Crew {
         let holders = self.holders_of(cx, record, name);
         let entry = |(holder, ticket): &(Holder, Ticket)| {
             let brief = self.holding(holder.host, *ticket).and_then(|it| it.1);
-            // One that was asked while it lacked flows too may have got them since.
-            let has_all = matches!(holder.stock, Stock::All | Stock::Proved)
-                && record.verdict == Some(Verdict::Complete);
-            (
-                holder.host,
-                brief,
-                holder.answers() && !holder.is_broken,
-                has_all,
-            )
+            (holder.host, brief, holder.answers() && !holder.is_broken)
         };
         let roster = Vec::from_iter(holders.iter().map(entry));
         let lot = self.holders_mut().lots.entry(name).or_default();

@@ -308,7 +308,7 @@ impl Crew {
             else {
                 if !cx.is_lost(host) {
                     flows.iter().for_each(|it| _ = lacking.remove(it));
-                    if search.question.is_none() && !answers(cx, host) {
+                    if search.question.is_none() && self.has_waivers && !answers(cx, host) {
                         self.holders_mut().awaited.insert(place);
                         self.holders_mut().look_again(cx, place.lot);
                     }

@@ -1,7 +1,5 @@
 //! How each holder of a lot stands, and what clients are told of that.
 
-use std::collections::BTreeSet;
-
 use super::super::Crew;
 use super::CopyView;
 use super::gate::Place;
@@ -255,7 +253,7 @@ impl Crew {
         let owes =
             record.verdict.is_none() && record.wanted_copies() > 1 && !self.is_copied(cx, name);
         if let Some(at) = self.find(name) {
-            let mut member = self.members.edit(at);
+            let member = &mut self.members[at];
             if owes {
                 member.rouse_to_answer(cx);
             }
@@ -304,9 +302,8 @@ impl Crew {
 
     /// The names of the lots, in order.
     pub fn lots<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = HostId> {
-        let relieved = record.holdings.iter().flat_map(|it| &it.relieved);
-        let relieved = relieved.filter(|&&host| self.has(host));
-        BTreeSet::from_iter(self.members.receivers().iter().chain(relieved).copied()).into_iter()
+        let members = self.members.iter();
+        (members.filter(|it| it.receives > 0 || record.is_relieved(it.host))).map(|it| it.host)
     }
 
     pub(in super::super) fn flows_of_lot(&self, name: HostId) -> u32 {
