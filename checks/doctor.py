@@ -19,6 +19,7 @@ from .record import (
     Record,
     read_record,
 )
+from .rules import NEVER_FITS
 from .sources import content, digest
 
 Forgery = Callable[[Record], object]
@@ -210,14 +211,23 @@ def call_never_answered(record: Record) -> None:
         call.http, call.answer = 0, {}
 
 
+def hopeless_refusal(record: Record) -> Call:
+    """Adds a fair refusal of a flow that can never fit, since a record need not have one."""
+    call = copy.deepcopy(plain(record).tries("submit")[0])
+    call.id, call.http = "f" * len(call.id), 429
+    call.request = {"flows": [{"from": 0, "to": 1, "path": "/", "bytes": NEVER_FITS}]}
+    call.answer = {"code": "no_space", "host": -1, "message": "no room"}
+    record.calls.append(call)
+    assert "clear_refusals" not in judge(record)
+    return call
+
+
 def refusal_without_a_hint(record: Record) -> None:
-    call = next(c for c in record.calls if c.op == "submit" and c.code == "no_space")
-    call.answer["code"] = "overloaded"
+    hopeless_refusal(record).answer["code"] = "overloaded"
 
 
 def hint_that_cannot_help(record: Record) -> None:
-    call = next(c for c in record.calls if c.op == "submit" and c.code == "no_space")
-    call.answer["retry_after_ms"] = 1000
+    hopeless_refusal(record).answer["retry_after_ms"] = 1000
 
 
 def refused_yet_admitted(record: Record) -> None:
@@ -456,13 +466,6 @@ def sample(record: Record) -> Record:
     ids = {"", plain(record).calls[0].id, plain(record, opened=True).calls[0].id}
     ids |= {rerouted(record).calls[0].id, reused(record).calls[0].id}
     ids.add(next(call.id for call in record.calls if call.stranger))
-    ids.add(
-        next(
-            call.id
-            for call in record.calls
-            if call.op == "submit" and call.code == "no_space"
-        )
-    )
     ids |= {call.id for call in record.calls if call.request.get("label") == RATIONED}
     for tag in ("other version", "slow reader", "lone receiver"):
         ids.add(next(call.id for call in record.calls if call.tag == tag))

@@ -33,7 +33,7 @@ While the log has no sum of a source, nobody has had a success, so the file is s
 - **Each entry says whether its call waited.** An older release answered without sums, and restored keepers may have lost some. A source of either kind with no sum fails, and says why.
 - **A sender asks how old its call is** when its files [may have lost pages](lost-pages.md), and counts back from its question, so a delay only makes it stricter.
 
-For that last, the plan was that a new steward excuses nothing. But a sender that is killed is often the steward as well, and a group's move ends a term with no fault at all. So a later steward goes by the date in the entry.
+For that last, the plan was that a new steward excuses nothing. But a sender that is killed is often the steward as well, and a group's move ends a term with no fault at all. So a later steward goes by the date in the entry, [if its clock has run ever since](lost-pages.md#two-times-that-were-inferred).
 We also thought of carrying the call's age in the front's repeat, on steady clocks alone. That fails just when the front is the host that died.
 
 ## What the tests found
@@ -53,8 +53,7 @@ With none, no reader did in 1,000 seeds. A tester with real daemons still found 
 
 ## What it costs
 
-A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host.
-If every logical clock goes back over a restart of all hosts, by about the call's age, a later steward excuses a doubt that it should not. That matters only if a writeback has also failed unseen.
+A plain call that names a dead sender now waits until that returns, is rerouted or is lost. One with no `wait_ms` lasts until its sources are summed or saved, with no cap. A waiting batch holds one of its coflow's 128 turns at its host for 400 ms, so a burst of over 256 that name a dead sender can still get some refused for a moment. With 100 ms a flood of batches got no refusal, and its calls took 1.6 s for 0.7.
 
 Control bytes on the worst link, simulated, with callers that do not wait for their verdicts. The old simulator never summed a quiet source, so it understates 0.6.0.
 

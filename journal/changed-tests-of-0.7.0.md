@@ -69,14 +69,14 @@ Three scripts are as strict as before, but laxer than the new promise. `append_h
 |---|---|---|
 | 1. Random loss | Yes | Passes |
 | 2. The upgrade's excuse | Yes | `checks.local`, `checks.upgrade` and `checks.copies` from 0.6.0 pass. The new forgery is caught, and the old rule misses it. It was run alone, since two records of 20 s were too short for the whole doctor. A coflow's failure is still dated by the first of all its batches with no sum |
-| 3. The wait beside a leaver | **No** | Not tried |
-| 4. `swept` | **No** | Not tried |
+| 3. The wait beside a leaver | Yes | Passes |
+| 4. `swept` | Yes | Passes |
 | 5. A read and a cut | Yes | Both orders pass, and the cut of 35 s |
 | 6. The low segment | Yes | **Both cases are expected to fail.** The old one is back under a fuller name. After the rewrite, a wiped header and a lost journal cost all three flows, since the rewrite puts them in one frame. The review had supposed a frame for each |
 | 7. The dead disk | Yes | Passes |
 | 8. The stale witness | Yes | Passes: the hosts settle, and the flow reads |
 | 9. `persist` | Yes | It makes no script fail. Only the round that restarts the keepers repeats other errors |
-| 10. The writeback at 1.5 s | Yes | **It found wrong bytes,** for a late source whose sender is paused, in all six tries whose ends were read. That case is `brief_pause_sends_older_bytes_of_late_source`, expected to fail. The eleven other cases pass |
+| 10. The writeback at 1.5 s | Yes | **It found wrong bytes,** for a late source whose sender is paused, in all six tries whose ends were read. That case is `brief_pause_sends_older_bytes_of_late_source`, [since mended](lost-pages.md#two-times-that-were-inferred). The eleven other cases pass |
 | 11. Two tests of `writers.rs` | Yes | The deposed steward passes. Its rival manifest now comes at 1 s, since at 2 s the admission is chosen and `conflict` is right. At 2 s a status takes its place. **The wait for a sender is expected to fail:** after 12 s with no quorum the first answer is `unbound`. A second test shows that a repeat succeeds |
 | 12. No sleep after the verdicts | Yes | Passes |
 | 13. The swaps | Yes | Both pass. The declared sum is in `upgrade_hides_swap_from_declared_sum`, whose control completes |
@@ -91,6 +91,21 @@ These scripts saved a coflow under a client's own ID after their lone host had l
 - `wrong/copy_of_one_disk_hides_originals`, for its case `busy_copy_of_one_disk_hides_originals`: the saves on the copies.
 - `wrong/moved_copy_hides_its_original`, and its case `copy_moved_beside_its_original_is_hidden`: the save on the copy.
 - `wrong/one_of_two_moved_disks_ends_wait`: the save on one of the two moved disks.
+
+Spark's checks had [races](bugs/spark-checks-race-with-placement.md). Every assertion and limit stays.
+
+| Check | Change |
+|---|---|
+| `labels` | Its gated job is `held`, not `gated`, and it waits for a saved flow before it looks |
+| `pack_is_damaged` | It damages only packs of over 200 kB. It used to throw on one under 100 kB |
+| `executor_is_lost` | It ends once the successor has run a task |
+| `map_output_is_lost`, `packed_output_is_lost` | A file that Spark deletes during the search is passed over |
+| `disks_hang` | `spark.locality.wait` is 0, so that the host with the disk gets a reducer |
+| `host_crashes_while_readers_wait` | It crashes the host once the driver says that readers wait, not once the stage has a coflow |
+| `read_stalls_in_mid_flow` | Its relay is split, to share its plumbing |
+| `flow_changes_between_resumes`, outside CI | It wipes the reader's disk, and not every worker's. Three of four are a lost quorum, which now rightly gives `unavailable` before any flow is sent again. A reviewer had that case put back, as `flow_changes_as_all_disks_go` |
+| `one_daemon_dies`, outside CI | It runs with `keep=never`. It failed when the dead host's maps were all kept, so that only its own executor fell back. A reviewer had it put back at the default too, where either reason will do. There it passed one run of two: on crowded cores an executor fell back after a call took 4 s |
+| Every job | The driver waits 600 s for Spark's event queue, as for the job, where Spark's default is 10 s |
 
 ## The proof in hosts-that-return.md
 
@@ -109,7 +124,7 @@ These came after the review above.
 
 | Test | Cause | What changed |
 |---|---|---|
-| A tenant's share of a rack's link | **Not traced, and probably a regression.** With pieces from its own hosts, one of its five seeds takes 2,524 ms against a limit of 2,500. Over 110 seeds, 0.6.0's worst is 2,256, and four now pass that, up to 2,691. The medians agree | That one limit of that one shape is now a known issue, and is expected to fail. The seeds and other limits stay. Its other four runs must keep the limit, and the fifth 2,750 |
+| A tenant's share of a rack's link | With pieces from its own hosts, one of its five seeds took 2,524 ms against a limit of 2,500, through [a fault in the rack's limit](shallow-racks.md#one-round-was-taken-for-proof) | The fault is mended. The seeds and limits stay |
 | `id_of_fast_clocks_is_admitted_again` | Its set-up released IDs from a year ahead, which a right clock now refuses | It checks that refusal, and releases them under a fast clock. Its assertion stays |
 | `missed_call_fails_sound_file` | Once, two synced files on XFS were refused after a kill, as they are when their disk serves a read. The machine pages out cold memory unasked, which is the likely reader, but that was not shown. Six further runs passed | It and two like it lock those files in memory. Their assertions stay |
 | `late_disk_leaves_stray_that_blocks_drain` | A known issue. It failed 2 of 12 runs side by side, and so it did with 0.6.0 | Nothing |
@@ -123,3 +138,147 @@ These came after the review above.
 - Whether a call that is `Unbound` again and again escapes the soak's limit on waits. Each repeat starts its clock anew.
 - The soak plants two bugs against later bytes. None was found for "the last sum wins", or for an answer before the write is chosen.
 - `a_lost_quorum_leaves_no_call_waiting_and_nothing_behind` is new and expected to fail. It stops at its first failing seed, so the others go unwatched.
+
+## A review of the changed tests, two arguments and the first table
+
+A model that wrote none of the changes reviewed those since afc680dd, by reading only. It built and ran nothing.
+It read the changes to existing fault scripts, checkers and integration tests. Unit tests inside source files were found by their removed assertions, so a changed workload there could have been missed. The cipher's rewritten tests and the golden bytes were not checked. Of the fixes it read the tests and the accounts, and little of the code.
+
+### Changed tests
+
+Two of the soak's checks are weakened. Two tests lost a case to a documented change of behaviour, and should have it back with the new answer.
+
+| Change | Finding | What could now pass, and the smallest replacement |
+|---|---|---|
+| `chaos/calls.rs:407`: `data_lost` beside a sound copy is excused | **Weakened** | The excuse needs only the daemon's own words, any earlier loss of that holder's disk, and a rewrite of any file of the job. It never checks that the proofs are gone. So a holder that was wiped, has fetched its whole lot again and can prove it may deny a flow. Require that the error names that holder, that its disk came back old with this copy, that this flow's source has changed or is missing, and that the holder lacks a sound copy of another flow of its lot |
+| `chaos/lost_quorums.rs:320`: a withheld release may show another ticket | **Weakened** | Any ticket that is dated before the loss passes, even another coflow's or a zeroed one. The bound adds the largest lead that any clock has had, so one made just after the loss can pass too. Record the tickets drafted for each ID before the loss, and require one of those |
+| `lost_records.rs:78`, `a_verdict_is_settled_within_a_second...`: sleeps 10 ms before the loss | A documented change, but the failing test's timing was changed | Nothing now has this loss come at once after the client's `complete`, where the read used to succeed. Keep that case, and require `conflict` that names `tagflow rescue`, with the bytes still stored |
+| `lost_records.rs:115`, `an_id_that_was_dated_past_the_recovery...`: sleeps 25 h | A documented change, less one case | It no longer asks for the old IDs after all clocks step 25 h past the loss. Keep that step and its `conflict`. The power cut is stricter |
+| `lost_records.rs:209`, `the_ids_that_a_host_issues...` | Stricter than the two it replaces | Its new case with no pause takes any error for the first ID. It should take only `conflict` |
+| `checks/doctor.py:214` forges its own refusal (not listed) | As strict for the rule | The doctor no longer fails a record that has no real `no_space`, so a workload that stopped causing one would go unseen there |
+| `stages/order.rs`: the last pin goes from 564 to 580 ms | Justified | The test provides for a new pin, and its width is the same. The ceiling rises from 587 to 603 ms. The author's eight seeds give 562 to 595, and 566 to 591 before |
+| `queue/mod.rs:503`: the third small write waits, not the second (not listed) | Justified | A device now takes two at once |
+| `segment/way.rs:203`: 100,000 rounds for 10,000 (not listed) | As strict | The test moved, its tolerance is the same, and the documented share went from a quarter to an eighth |
+| `damage.rs`: the wiped header in a rewritten segment | As strict | The old test wanted flows whose bytes it had wiped. The new one names exactly which are served |
+| `a_stand_in_that_heard_no_verdict...`: the old receiver refuses too | Justified by `copies.md` | It is a loss of availability, as below |
+| `chaos/operator.rs`: a spare is destroyed only within the table. `chaos/faults.rs`: a restart of a running host crashes it first | Justified | Both mend the harness. No seed now destroys a spare beyond the table |
+| `law.rs`: 249 and 297 kB | Justified | A datagram's overhead changed |
+| `leavers.rs`, `streams/judge.rs`, `BadManifest` in `calls.rs`, `bury`, `revival.rs`, the sleeping steward, `a_lost_quorum_breaks_no_promise`, A3's tests, `make_older`, the store's `crashes.rs` and `reuse.rs`, and the removed marks | As strict, or stricter | |
+| A loan's salt in `holders.rs`, and changes of signatures and rigs | As strict | |
+
+Both excuses were then narrowed, but for the clause on another flow of the lot, and the three cases of `lost_records.rs` were restored. Nobody has checked those changes again.
+
+### Clocks that are slow at the loss
+
+The argument holds for the worst case: if no survivor has anything from the time before the clocks went back, the two runs are the same, and no finite wait separates them.
+But "the survivors have the same disks" is a condition, and the text does not say what it takes. Every survivor must have been down, or be restored, from two days before the admission. No running host may have seen its clock step back.
+
+The marked test is not that case. Its survivor runs with a right clock until just before the admission, and then starts with one that is 30 h earlier. `LossDate::after` takes only the present clock and an earlier loss's date.
+To date a loss no earlier than the latest time that a survivor has stored would refuse there, for a finite time, and for longer after a clock that was fast. That option is not weighed. So "only refusing for good would do" is shown for the whole issue's removal, and not for the case that its test shows. Either build that, or give the test a survivor that is as old as the slow clocks.
+
+### A busy XFS or Btrfs
+
+The argument holds for a daemon that starts afterwards with no privilege and no witness. One pair of twins is enough, and waiting adds nothing.
+The test compares a chosen list of observations on one kernel, with `ENOSPC` as the failure. It compares two orders of times and four flags of extents, and not Btrfs's generations or the kernel's log, which need privileges. So it is evidence, and no proof that nothing differs.
+It also does not show that no design would do better: systemd's descriptor store would serve the packaged unit's restarts, and was not tried. The journal says so, and the issue rightly stays listed.
+
+### The rows that left the first table
+
+| Row | How it left |
+|---|---|
+| A late source on XFS after a brief pause | Fixed. Its script is unmarked, with the same steps |
+| A stand-in deletes the only copy (2:38) | Fixed, with `a_record_that_goes_back_and_forth_deletes_no_last_copy` |
+| Wiped headers | Fixed. One test is unmarked, and the other is replaced as above |
+| A declared quorum that runs on | Fixed for issued IDs, which is what the row said, and tested on three sizes. Clients' own IDs stay under A3, with a marked test |
+| Clocks that all go back over a restart | Fixed, by a refusal whose cost is added to a row of false failures. The test is unmarked and stricter |
+| No host serves a forgotten copy | **A way round, and no fix.** The read is still refused, now also at the old receiver. `tagflow rescue` copies the bytes out, unconfirmed, and is tested. The refusal is in `copies.md`, and in no table |
+| No host serves a forgotten host's flows | **The same way round.** The host is still refused |
+| A partly changed source | Mostly fixed, with a test of each named cause. What is left, three disks lost before the sender has asked again, moved to the journal with a sound argument |
+| Leases and unequal `evict_after_ms` | Fixed, with a new case in `long_cuts.rs` |
+| Slow clocks at a lost quorum | Fixed where they are put right, with a test. The rest stays in the table |
+| A paused mover | Fixed, with `a_mover_that_was_paused_makes_no_wiped_voter_pass_for_a_newcomer` |
+
+One new row may be in the wrong table. A receiver that gives its coflow's failure for a flow that it has (`known-issues.md:57`, seed 5002000809) is listed among false failures. It is not traced, has no test, and is a denial of the kind that the soak counts as a wrong answer.
+
+## With spares and hints
+
+A second reader, a model, judged by reading each test that changed after 2d06bebc. It found eight looser, and these were tightened again:
+
+| Test | What had gone, and what it has now |
+|---|---|
+| `a_slow_disk_is_a_wait_though_no_link_is_busy` | Exactly 11 of 21 seeds had met its median, and one stopped: a wait counts from the client's answer, which came 40 ms before the sync ended. A filter of seeds was undone. Its late source now comes after 30 s and not 3, and 17 of 21 meet the old check |
+| `random_loss_does_not_shut_a_racks_link` | A mean had replaced the fifth of 29 times. It is now the 25th of 145, at the same limit |
+| Four tests that counted datagrams, and `held_coflows_cost_probes_…` | They count hints again, or bound the rest as before. Malformed hints have a test |
+| `a_small_fleet_…` | Only a lost host's flows may have another sender or receiver |
+| The soak's kept sources; the upload tests | A waiver needs spares again; they call what the daemon calls |
+| `restarted_hosts_probe_dead_ones_for_ever` | It subtracts the fleet's pulse at rest, now measured once the start is over. That still excuses the few beats that used to count |
+
+Nobody but their author has read these repairs, the walk's `Unavailable` at a filled host and its late disk's room, or the wait in `power_cut_changes_unsynced_source`.
+
+## Against random failures
+
+[The causes](random-failures.md) are on their own page.
+
+| Test | Change |
+|---|---|
+| `kill_in_unanswered_call_fails_sound_file`, `missed_call_fails_sound_file` | They lock their unsynced files in memory too. The assertions stay |
+| `early_start_disowns_own_disk` | It syncs its own file system, and not the machine |
+| `a_seeded_workload_keeps_its_means_at_25_gbps` | Seeds 1 to 64 in place of 1 to 8, with the same limits and pins |
+| `random_loss_does_not_shut_a_racks_link` | The same seeds, on several threads |
+| `a_bad_sector_is_blamed_on_the_flow_that_lies_on_it` | It saves its flows one by one. The assertions stay |
+| Replays with `--chaos` | They fail no sync on a disk that has no journal yet. `seeded_faults_fail_a_sync_unless_that_would_stop_a_first_start` checks both sides |
+| `upgrade_keeps_retired_copy_of_failed_coflow` | Before the upgrade it also waits for the removed host's groups to move |
+| `cancelled_drain_returns_with_late_disk`, `full_btrfs_keeps_released_holes`, `spare_fails_stage_with_rewritten_source` | They try more often or wait longer for their bugs, and a pass now fails the run |
+
+## With the canvass
+
+| Test | Change |
+|---|---|
+| `exchange_room_trials_fail_other_jobs` | The other job came only after an admitted trial, and willing hosts now get none, so it never came. It now also comes after the batch. The assertion stays |
+| `exchange_fails_for_room_after_brief_pause`, `exchange_at_quota_picks_full_stand_in` | No longer expected to fail. They begin once every host has told its room |
+| `test_a_reader_that_the_daemon_cannot_see_holds_by_a_connection` | It counted all threads, so one of an earlier test that ended could fail it. It now names the one new thread, and waits for that to end |
+| `a_coflows_last_sync_holds_up_reads_and_worse_writes` | Ranked writes [no longer wait](order-at-a-disk.md#writes-that-wait-for-no-sync) for a sync. It is now `an_awaited_sync_holds_up_reads_and_upkeep_and_no_ranked_write`, and makes the calls themselves. `bulk_waits_only_its_share_of_the_time_however_many_writers_wait` is only renamed |
+
+## The chart on kubelets
+
+| Test | Change |
+|---|---|
+| `packaging/helm/check` | It ran the pods' commands by hand beside an API server. It now runs four kubelets, and adds a tenant's load, deleted pods, an upgrade and a leave. It no longer moves the founder to another address, which `tests/faults/chart` does |
+
+## Ten thousand hosts
+
+| Test | Change |
+|---|---|
+| `ten_thousand_hosts_follow_joins_and_leaves_beside_dead_ones` | It gave a made-up second epoch to empty disks, which is a wiped root, and that now waits for an operator. The founders now choose the chain, and then all 10,000 boot at once, only the founders with disks. No assertion or limit changed. [More](the-chain.md#a-cold-start-of-ten-thousand) |
+
+## With the third round of lost quorums
+
+A second reader rejected [the argument for an assumption on clocks](lost-quorums.md#clocks-that-are-slow-at-the-loss), and found five excuses too wide. The repairs follow this table.
+
+| Test | Change |
+|---|---|
+| `clocks_that_stay_slow_after_a_loss_admit_no_id_twice` | It passes, wants `conflict` and not any error, and has two more cases. The case that is left is a known issue's test |
+| `a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent` | It wanted unread flows sent under a record that has gone back, which cannot be told from sending handed-over ones again. It is now `…_has_no_unread_source_sent`, and wants none sent. `a_flow_that_was_read_is_fetched_again_…` shows the sending that remains |
+| The soak's checkers | [Six more excuses, and one for a hung write](soak-with-lost-quorums.md#a-third-round) |
+| The soak's faults | Where an absentee may be excused, a third keeper of six does not go back while a fourth is down. That broke A1 |
+| The golden files | Two messages have the keeper's time, and a disk has its record |
+
+| Repair | Change |
+|---|---|
+| `keepers_whose_clocks_stay_as_far_back_as_their_disks_admit_no_id_twice` | It moves from `assumptions.rs` to `known_issues.rs`, with the same steps, and its row is back |
+| `a_flow_whose_write_outlasts_the_failure_is_kept_and_served_after_a_restart`, and the excuse for a hung write | Both stay. The refusal that they allow is a known issue again, whose row names them |
+| `was_drafted_before` | Any ticket from before the loss passed. It must now have been that ID's before the loss, at a member or on a keeper's disk |
+| The excuse for a second fetch | It covered every discarded flow of a coflow that lost a quorum. A keeper that is left must now have a settled verdict, the flow's receiver must have been told to move its flows, and another host must have had that flow. It does not check that the record lacks the move |
+| `may_be_forgotten` | It counted unreleased IDs too, and now counts distinct released ones. It still begins at 1/64, which [is the real threshold](soak-with-lost-quorums.md#narrower-excuses). The manual says so, and the known issue is back |
+| `would_break_a1` | It counted wiped, copied and destroyed keepers. It now counts those with old records and no mark, of which a damaged journal that reads as an older one is a case. So more faults are injected |
+| `lasting_refusals` | One stream's refusal excused all streams. It now excuses only its own |
+
+Nobody but their author has read these repairs.
+
+## The four-step walk and a quiet script
+
+| Test | Change |
+|---|---|
+| The walk's `awaits_owner` | A complete coflow's reads may wait for its owner while its stand-in is dead. That named only host 5, and in two walks of four steps the steward had chosen its other spare. It now names the hosts that still have moved flows |
+| `spared_stream_overflows_its_receiver` | It wants some batches to stay. Of those with no size, a full host keeps only what it has saved, and on crowded cores that was nothing in 53 runs of 96. The readers' larger room had made it likelier. That case now waits for its first batch, and each waits until no host takes the emptied one for full. With 40 to 50 copies at once, 6 runs of 180 still failed. In the one that was looked at, all the declared batches had moved |
+| `large_sources_cause_overloaded` | A call now waits for its sums, so 585 of its 600 gave `unavailable` with `unbound`, and none `overloaded`. Such a coflow counts as admitted only if its status can then be read, and shows no failure |

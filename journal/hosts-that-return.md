@@ -12,21 +12,28 @@ To declare a quorum is refused until an operator accepts a restore. If that quor
 - **On its side,** it sees a minority that is silent. The table of what may fail lets it go on for any time, so to refuse there is to let no host be down.
 - **On the operator's side,** the survivors see just what they would if it were destroyed. To refuse everything there is to have no recovery from a lost quorum. Any wait is beaten by a longer cut.
 
-That does not prove that no refusal would prevent the wrong answer, since it weighs only a refusal of everything. **So A3, the operator's word, is a choice here, and not a proven limit.**
+That weighs only a refusal of everything. The survivors already answer `conflict` for older IDs with no settled verdict, so only a new ID can get two verdicts. A narrower refusal is built:
 
-The survivors already answer `conflict` for older IDs with no settled verdict. By reading, the second verdict in A3's test comes from one new ID, which the survivors issue and the old side also admits. A narrower refusal is left to try:
+- The chain records the acceptance under which a quorum was declared. IDs that are issued from then on bear its mark.
+- A cluster refuses a mark that is not its own.
+- The groups that lost a quorum refuse, for good, issued IDs with no mark.
 
-- IDs that are issued after the acceptance carry its mark.
-- A cluster refuses a mark that it does not know.
-- The survivors refuse all other new IDs for good.
+| The mark | Why not, or what it costs |
+|---|---|
+| Another seed for the 24 bits that show an ID to be issued | One own ID in 17 million would pass for foreign, in every cluster |
+| A longer hash | It takes random bits, and two issued IDs could meet |
+| A date centuries ahead | The old side refuses that already, but tombstones are ordered by date |
+| **Version 8, with the acceptance as the hash's seed** | Chosen. Only a cluster that has given up a quorum shows it, and 0.6.0 refuses it too |
 
-It would seem to cost nothing within the table of what may fail. Its price is clients' own IDs, after such a recovery. It has not been built, and no test shows a wrong answer that outlasts it. The likely one is a release or a lapse on one side, while the other still serves or renews.
+It costs nothing within the table of what may fail. An issuer whose chain lacks the declaration gives an ID that gets `conflict`.
+
+We first refused clients' own IDs for good too, which closes the last second verdict. But a true declaration would then break such programs for ever, to guard against a false one. So they return after a day, and **for them A3 is a choice, and not a proven limit.** Each side also keeps its own leases.
 
 One more option was left out: to stop the older side when it hears of the accepted restore. One host that is accepted by mistake would then stop its whole cluster.
 
 ## A forgotten host, and one that joined after a restored backup
 
-Both are refused, and delete nothing. But the refusal told the operator to delete the data. It now says that the flows are still there, and to keep them until their coflows have run again.
+Both are refused, and delete nothing. But the refusal told the operator to delete the data. It now says that the flows are still there, and names [`tagflow rescue`](rescue.md).
 
 | Option | Why not |
 |---|---|

@@ -42,4 +42,4 @@ The product gained 372 lines and lost 267.
 ## What is left
 
 A call that gets no answer keeps no lease across a long cut, [and none can](bugs/lease-lapses-under-cut-off-hold.md#what-is-left). Nor does a read at a host that an operator has removed while it still runs.
-The span is not in the record, so hosts must agree on `limits.evict_after_ms`.
+Each end first took the span from its own `limits.evict_after_ms`, so a steward with a lower one deleted early. The record now has that of the host which took the submission, and older records count 300 s.

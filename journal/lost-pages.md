@@ -47,8 +47,46 @@ Both builds had no link-time optimisation, and the three seeds shared four cores
 
 With the last mends, three further seeds failed none of 1,275.
 
+The changes of the next two sections were counted on three more seeds, on three loaded cores. None failed on ext4 or tmpfs. On XFS and Btrfs, 2 of 458 failed before and 3 of 567 after, all on Btrfs. With a reader it was 143 of 471, and 172 of 620.
+
 **The refusal is not gone on a busy disk.** All 120 failures in the last column followed a stop or a kill, and none a pause or a cut. If a sender restarts while any file is read from its disk, its young files that have been written out still fail, as do empty ones (`restart_fails_written_file_on_busy_xfs`).
-Nothing tells those from `paused_sender_sends_older_bytes_on_xfs`. `final` and `crc32c` avoid it, and our own clients use the first.
+[Nothing tells those](#why-the-refusal-stays) from a failed overwrite. `final` and `crc32c` avoid it, and our own clients use the first.
+
+## Two times that were inferred
+
+Each proof counts from a time that must not be later than the call. Two such times were guessed, and both guesses sent older bytes.
+
+**A late source's rename.** A sender whose threads had not stopped for 3 s was taken to have seen it, so a pause of 1.5 s hid a failure in five tries of five.
+Now each try notes when it began, and a crowded directory when it was last unchanged. The proofs count from there, with no special case. That also ended a route that needed no pause: a late link in a crowded directory, whose target can appear unseen (`linked_late_source_sends_older_bytes`). An awaited source keeps the directory for `syncfs` open, so a pause or a slow round fails no sound file.
+
+**A call's age under a later steward.** It was the difference of two logical clocks, which go back with the wall clocks once no host carries them.
+
+| Option | Why not, or why |
+|---|---|
+| A later steward excuses nothing | A takeover or a group's move would fail sound files on a busy disk |
+| A date is void once it has been read from a disk | So would the restart of one steward |
+| Keepers note when each entry came | Memory for each entry, and a paused keeper notes it late |
+| The entry names the boots of its keepers | Misses a step of all running clocks |
+| **The clock has eras** | Chosen. A boot or a jump begins one, and a host joins an older one when a peer reads the same. It costs 4 bytes in each control datagram |
+
+Only the last was built. A date from another era has no age, so after a restart of all hosts the proofs must reach back to the file's birth, however right the clocks are. A sender that had noted its file's mounts and sync is not affected.
+Carrying the era over a restart on the machine's uptime would end that refusal too, and is not built. Two inferences are left: that a writeback has ended 10 minutes after a file's last change, and that a share is on its way for no longer.
+
+## Why the refusal stays
+
+`failed_overwrite_leaves_twin_of_sound_file` makes two files on XFS, and two on Btrfs. One is written in two steps and synced. The other is synced and overwritten, and a full thin volume refuses that. Other programs take the errors, and read both back.
+On Linux 7.3 the twins agree in their bytes, size, blocks, order of times, extents' flags, holes, `cachestat`, the answers of `fsync` and `syncfs`, and Btrfs's counts. The manifests agree too.
+So a daemon that starts afterwards must do the same with both: to send the sound one is to send older bytes. Only a witness from before the failure can help.
+
+| Witness | Why not |
+|---|---|
+| A process that outlives the daemon | It blocks `umount` after a stop, which scripts rely on. A pod has none |
+| `FAN_FS_ERROR` | Needs that process too, and `CAP_SYS_ADMIN` |
+| systemd's descriptor store | Would serve the packaged unit's restarts, and lets go at a stop. A kill between a `syncfs` and the note of its error must not lose that. Not tried |
+| A file that stays dirty, to show that nobody has called `syncfs` | Roots are read-only, and it lasts half a minute |
+| Moving A8 from the call to its answer | Would delete all of this, and send those older bytes |
+
+One refusal was needless. A preallocated file that no write has reached has no older bytes, and if a sync then fills every block, it had lost no page. `power_cut_changes_unsynced_source --xfs` failed such a file.
 
 ## Wrong guesses
 
@@ -65,3 +103,9 @@ A sum is taken only when the protocol asks. Coflows that take sums get the threa
 ## Lines
 
 The daemon's `source/` went from 6,117 lines to 6,039, tests aside. The dating took about 600 with it. The two new proofs, the sums on request and the split of `measure.rs` put most of that back.
+
+## A script that relied on a slow answer
+
+`failed_writeback_is_taken_by_another` gave wrong bytes on Btrfs once hosts shared their suspicions. Its call to a paused sender had taken 1.26 to 1.49 s, and now took as little as 0.65 s. The writeback then failed, and the sender woke, within the call's first second, which A8 assumes away: there a hole looks like a sparse file's.
+The window is no wider than it was. The script now waits until 1.25 s after its call.
+`power_cut_changes_unsynced_source` did the same in two of its cases: its paused receiver used to hold the call up, and the cut, the new mount and the restart now all fitted in that second. It waits likewise.

@@ -18,10 +18,10 @@ A case has up to 24 coflows with flows: plain, with two copies, independent and 
 | Coflows that end with no verdict, of 36,368 | 4,755 | 8,766 |
 
 The settled verdict costs the last row, and the date the one before. Neither costs anything within the table of what may fail, which the search asserts. The 24 more waits are [the wiped root's](wiped-root.md).
-On six hosts 0.6.0 denied a coflow in 807 of 2,010 cases, and gave a second verdict in 360. Now none does. Two cases there, 6:1466 and 6:1467, stay unavailable as they did in 0.6.0: five hosts are destroyed, and the sixth has a backup from before a move. Their cause is not traced.
+On six hosts 0.6.0 denied a coflow in 807 of 2,010 cases, and gave a second verdict in 360. Now none does. Two cases there, 6:1466 and 6:1467, stayed unavailable until [a group with no voter](#a-group-with-no-voter-left) could be refilled.
 The column of 0.6.0 is from a draft of the search that judged new IDs at every worker.
 
-That one is 2:38, which 0.6.0 fails too. A complete coflow is rerouted after the backup, one keeper goes back to before it had a mate, and the mate is destroyed. The verdict stands, but the stand-in's copy is deleted. It depends on timing, and its cause is not traced.
+That one is 2:38, which 0.6.0 fails too. A complete coflow is rerouted after the backup, one keeper goes back to before it had a mate, and the mate is destroyed. The verdict stood, but the last copy was deleted. [Its cause and its fix](clearances.md) lie in the copies.
 
 ## Rule: only a settled verdict outlasts a lost quorum
 
@@ -66,6 +66,69 @@ What we found on the way:
 We first had such a host forget all boots when its chain recorded a restore. It learns of that up to a beat late, and a wiped quorum outside the root records none.
 To have the keepers tell every host would take 16 million handshakes after the restore of 4,000. So a stable host that shares no group with an ID's keepers can have its first issued ID refused.
 
+## What a surviving record may not do
+
+A record that has gone back was taken to lack things, and to be true in the rest. But it can be a minority's, so what it has may never have been chosen. The soak found the first three, and reading the others. Each has a test in `lost_records.rs` that failed first.
+
+| It did | Now | Cost |
+|---|---|---|
+| Give batches fates, and a drop deleted the last copy | It gives none | A batch that it lacks a fate for stays unread, unless its holder heard the verdict |
+| Let a named receiver serve any saved flow, with bytes that a forgotten reroute had replaced | A holder serves by a verdict that it heard, or a recorded reading. The record takes no new reading | Unread flows of an undecided coflow need `tagflow rescue`. Every holder of a complete coflow now writes one record, with no sync, where those of whole, unrerouted ones wrote none |
+| Count a keeper's loss as mended, if a request for a promise from before the loss reached it afterwards. The links repeat such messages to a new boot | A write names the boot whose promise its term has counted | None |
+| Lend an independent batch to a reader elsewhere. The loan was turned away and asked for again, which a tester found to spin a daemon | It lends nothing | A saved batch is read only at its holder |
+| Delete a batch by a drop that only the survivors had accepted | Its drops do not count | A dropped batch can be fetched again, and stays until the release |
+| Have flows sent to a receiver that had handed them over, or had closed the coflow at a forgotten failure and so stored its own flow twice | A flow moves only at the request of a holder that heard the verdict, or has its reading or its batch's fate | An unread flow that had not arrived is no longer there to be rescued. It still has its source |
+| Make members delete the flows of another ticket, which the lost quorum had chosen | They get `expired`, as with no record | Those flows wait for an operator |
+
+A saved fate or a reading that only the survivors accepted still counts. To give other bytes than the verdict's, its flow must also have been sent in a second version. No test or seed has shown that.
+
+## A loss that was missed, or made up
+
+| Case | Rule |
+|---|---|
+| A copy's mark was cleared at the acceptance, before the loss's date was synced. After a crash the host denied coflows | The mark goes only behind that sync |
+| A wiped disk's key was erased ahead of the notes in its groups | It is erased behind them |
+| A founder that restarted in the second epoch, before the root had answered it, passed for wiped. Four were a lost quorum | The stored chain says that it was not |
+| An issuer's word went to boots that had ended, since only mates hear of a restart | Another host's boot counts for half a second after it was last heard. An idle issuer pays a round trip where its keepers are not its mates |
+| A paused mover installed the root's copy on hosts that another mover had made voters, and that were wiped since. They then passed for newcomers, and the root went on with no acceptance | A wiped host takes that copy only in the boot that answered the mover's look |
+
+We first had the mover resign when a newcomer restarted. That failed the test, since its request was already in the link.
+
+## Clocks that are slow at the loss
+
+A machine's snapshot brings its clock back too. The date now carries its age in running time, and counts as no earlier than that age before the present. So it follows a clock that is put right, also through moves. What follows is never stored, so a clock that is fast for a while does no lasting harm.
+The day of refusals is therefore a day of running time. A record also names the last loss that its admission knew of. Before, a minute's skew let a sleeping steward give a second verdict. Only between two losses is that still told by clocks.
+
+For clocks that stay slow, a keeper stores its time every hour, and tells its mates of it in each recall and seal. A loss is dated by the latest that any of them knows.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Each keeper goes by its own stored time | Two wiped keepers with slow clocks are a quorum, and admit the ID without the survivor |
+| A stored time counts for ever | One wild clock, years before, would refuse clients' own IDs for good after a loss |
+| **It counts for a day of running, and a mate's is never passed on** | Chosen. One unsynced record an hour at each keeper, and 9 bytes in those two messages. A clock that was fast in the day before a loss bars own IDs for that much longer |
+
+**What is left** is a known issue: no keeper of the group has a right clock, or had one within a day before the loss, less what the ID was dated ahead. We first made that an assumption, by these two runs:
+
+- In one, all keepers are backed up, and run on for two days. They admit a client's own ID. They are then restored with their clocks, which stay two days slow. Two days later the client repeats its submission.
+- In the other, the keepers are restored just after the backup, with right clocks. A client makes the ID two days later, and submits it for the first time.
+
+The keepers have the same disks, and get the same messages at the same readings of both their clocks. A longer wait is beaten by older backups. So we concluded that only to refuse clients' own IDs in that group for good would do, and with them any issued ID whose keepers restart before its submission. That would fail the second run, in which nothing is wrong, and break programs that follow 0.6.0's documents after one restore and for ever.
+A survivor that has been down for those two days is the same as a backup. One that has run for over a day since its clock went back is the same as one whose fast clock was put right, which is the second option above.
+
+**A review rejected that proof.** An assumption needs a case where no refusal or wait would do. The two runs show only that the keepers cannot tell by themselves. The assumption's words also left out that an ID dated ahead shortens the day. So it is withdrawn, and its test is an expected failure in `known_issues.rs`. Neither option is built:
+
+| Option | Would it do? |
+|---|---|
+| After a lost quorum, refuse clients' own IDs until an operator states the time | Yes. The operator is there already for an acceptance, though not for a loss outside the root |
+| Date the loss by other hosts' clocks too | It might, where some host has not gone back. One fast clock among them would lengthen the refusals |
+
+The same pair shows why a submission cannot always get `expired`. An ID below the mark is a released one under clocks that went back, or a new one after clocks that were fast. `conflict` is true of both, so the guarantees now say that.
+
+## A group with no voter left
+
+Cases 6:1466 and 6:1467 leave one host, whose backup has no vote in the root. The refusal said to start a voter with an empty disk, which takes its key.
+Now the accepted host takes the root once all its voters are declared there, and the chain gives any other such group to one host. That needs no new field: a lone voter that starts a generation without its copy dates a loss. The generation's number skips 1,024, past any that the lost voters chose.
+
 ## Two seeds that failed under the sketch
 
 The sketch failed seeds 1261 and 1310 of 2,000, where 0.6.0 failed none. With every message traced, neither sent a record back. The settling write had only shifted the timing.
@@ -94,7 +157,8 @@ A live coflow is disputed if a keeper that has dropped later tombstones lacks it
 | A mark on long-lived records, whose tombstones get a queue of their own | Two more writes for each, a second mark through every recall and move, and the same dispute once that queue overflows |
 | The keeper lists the live IDs below its mark | It passes the test, which deletes one record by hand. It does nothing for a keeper that missed the coflow |
 
-A replaced or restored disk does not lead there. The first takes the record with its mates' mark, and the second has an older mark.
+We had thought that no restored disk leads there. One does, if its backup has dropped other groups' tombstones and is from before it voted in this one. A tenure now records that it is the disk's first in its group, and such a disk is stocked like an empty one.
+What is left is a keeper that has missed a record for as long as it took to drop later tombstones, or a backup from an earlier tenure in that group. The test's own state takes a deletion by hand. A list of live IDs would pass it, and help neither.
 
 ## A wiped quorum, as it stood in 0.6.0
 

@@ -66,3 +66,42 @@ Each is one reading of the 40,000 flows on five busy Xeon cores, without link-ti
 | Every load is of 512 kB; of 256 kB | 1,372; 1,500 |
 
 For `--into` we linked each new file straight to its name, which saves a rename. It took 87, 258, 274 and 376 ms, in turn with 75, 170, 80 and 346. Other programs were using that disk, and we did not trace the spread.
+
+## All of a short answer at once
+
+A trace of those calls showed four loads of 512 kB, and then a fifth with a third of the bytes, which began only when the first had been sent. So each call waited for the disk twice.
+An answer of up to 8 MiB is now cut into six loads that grow in size, and all start together. Readers that find their neighbourhood cached have 2 MiB read ahead, in place of 512 KiB.
+
+These are means of 400 calls in ms, on four shared Zen 4 cores and a busy disk. The variants took turns of 25 calls.
+
+| | A call | Its CPU |
+|---|---|---|
+| 495d06da | 4.69 | 6.5 |
+| Before | 4.74 | 6.5 |
+| Four loads that hold it all | 4.59 | 6.6 |
+| Those, and 2 MiB ahead | 4.28 | 6.5 |
+| Eight loads, and 2 MiB ahead. In another run six did as well, for less CPU | 3.68 | 6.8 |
+| Eight loads with direct reads; twelve | 5.25; 5.41 | 6.4; 7.2 |
+
+On a quiet machine, 600 calls took 3.28 ms against 495d06da's 4.14 with 32 cores, and 3.16 against 4.12 with five. **That is 1.3 times the rate, where the aim is 1.5.**
+
+What is left is CPU. Filling the page cache takes a fifth of it, the copy out of it a sixth, and the socket a seventh. Direct reads cost as much, presumably since senders' bytes alternate on the disk in runs of about 64 kB.
+
+Huge pages in the cache would help most. In a script, mapping 2 MiB and calling `MADV_HUGEPAGE` and `MADV_POPULATE_READ` filled the cache with 3.2 MB for 0.1 ms of CPU, against 1.25 for advice, and in a third of the time.
+We did not keep that. As we recall the kernel's code, a fault that meets a bad sector reads it again while holding the lock on all of the process's maps, so a failing disk could stop every thread. That was not tested.
+
+## Remembering what was read ahead
+
+Each load asked the kernel again whether its neighbourhoods were cached, and woke a thread for stretches that were already on their way. The store now remembers those for 250 ms.
+These are 600 calls each, in turn, on 32 virtual EPYC cores that lost some of their time.
+
+| ms | Mean | Median | CPU |
+|---|---|---|---|
+| 495d06da | 4.13 | 3.90 | 6.25 |
+| Before | 3.81 | 3.15 | 6.92 |
+| **Remembered** | 3.44 | 3.15 | 6.58 |
+| And two stretches ahead; four | 3.44; 3.56 | 3.08; 3.03 | 6.64; 6.88 |
+| And eight loads | 3.48 | 3.22 | 6.83 |
+| And flows go to the socket uncopied | 3.87 | 3.50 | 6.67 |
+
+**That is 1.2 times the rate, and the aim of 1.5 is still missed.** A call wakes about fifteen threads, and copies its bytes three times in the daemon.

@@ -88,6 +88,52 @@ The library's safe call, which rules an overlap out, cost 0.014 and 0.04 more th
 would take 5 kB for each of 4,000 peers. A list of the missing ranges covers 100 ms, and is empty on a path that loses nothing. One
 hold of its lock serves a whole run of datagrams.
 
+## A specified cipher in one pass
+
+A machine that resumes from a snapshot of its memory repeats its datagrams' numbers. 0.6.0 met that with a SIV of our own making, from AEGIS's MAC and key stream. Its proof needs tags that look random, which
+the specification does not promise. It also took two passes at each end, and a move.
+
+These are CPU-seconds to seal a GB on one Zen 4 core, as the best of 15 runs. The last row hides AVX from AWS-LC, to reach the generic code that arm64 also has.
+
+| Datagrams of | 8,922 bytes | 1,434 | 128 | 24, in ns each |
+|---|---|---|---|---|
+| Our SIV | 0.061 | 0.163 | 1.36 | 182 |
+| **AEGIS-128X4,** for data | **0.032** | **0.078** | 0.45 | 86 |
+| AES-128-GCM | 0.112 | 0.212 | 1.11 | 145 |
+| **AES-128-GCM-SIV,** for messages | 0.277 | 0.382 | **1.27** | **148** |
+| The same in generic code | 1.47 | 3.13 | 6.48 | 328 |
+
+GCM-SIV needs no help after a snapshot, but is too slow for data. AEGIS needs new bits in its nonce, and those must travel with it. Eight bytes are 0.1% of a jumbo frame and 0.5% of a small one.
+They would be about a sixth of a grant, and control bytes are already near their 1%. Hence two ciphers.
+
+| Source of the salt | Cost | Why not, or why |
+|---|---|---|
+| `getrandom` | 0.4 to 0.5 us | Its state is in the snapshot. It is reseeded only if the hypervisor says so, and a little later |
+| AWS-LC's `RAND_bytes` | 0.4 to 0.5 us | It mixes in the processor's generator where it finds one, but does not promise to, or say when it has not |
+| **`RDRAND` or `RNDR`** | 0.04 us for each 125 kB | Chosen |
+| **GCM-SIV's tag of the load** | 0.2 CPU-s/GB, or 0.4 in generic code | Chosen for processors with no generator. It keeps the promise there, and receivers need not know |
+
+The order matters. A salt that is drawn before the read could be in a snapshot, and then seal two versions of a file. With 32 bits, one resumption in about 2,000 of a well-used key could repeat a nonce, so it has 64.
+
+In the daemon, the cipher and its move fell from 0.20 to 0.12 CPU-s/GB: [passes.md](passes.md). It added 260 lines and deleted 99. **The salt's code for arm64 was compiled, and not run.**
+
+The eight bytes changed every simulated packet stream. That brought out two faults which the fixed seeds had missed: a lost quorum that dropped a saved batch, and a rack whose hosts believed one stray round.
+
+## Floods and crossed handshakes
+
+One budget of 4,000 a second served all datagrams that were not yet authentic, so junk could spend it. Now a first message has a digest of both public keys, in a field that was unused, and junk costs a hash.
+A key from the two hosts' shared secret would also stop those who know the host list, but needs curve work for each name that is claimed. The other causes have a budget each.
+
+In a wide stage both ends greet at once. The lower number now passes over the other's greeting for 250 ms. This is a first stage of 70 by 70 flows, on four cores, twice each. It needs 4,970 handshakes.
+
+| | Handshakes | Control MB | Repeats of control | CPU-s | A second stage, CPU-s |
+|---|---|---|---|---|---|
+| Before | 7,200, 7,286 | 5.8, 5.6 | 4,945, 4,520 | 5.3, 5.6 | 1.5, 1.2 |
+| After | 6,210, 5,984 | 4.9, 4.8 | 3,214, 3,018 | 5.4, 4.5 | 1.5, 1.6 |
+
+Half of the crossings are left, probably because these daemons' queues were longer than 250 ms. The curve takes only 1.1 s of the 4 that a first stage costs more, so the gain in CPU is within the noise.
+Only sessions that are made beforehand can bring a first stage near a later one. Those are not built. Where every host is stable they would be one for each pair, so they need a bound first.
+
 ## Fuzzing
 
 `crates/protocol/tests/control/fuzz.rs` mutates the datagrams of a live coflow, so that they reach state that

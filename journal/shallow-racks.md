@@ -46,3 +46,27 @@ A slow run holds the link at 72% and loses 1.7%, which is under `USUAL`. Each lo
 | The same at 1.25 times | 2,150 | 10% |
 
 Only the last meets the limit on every seed. With usual queues it slows a light stage beside a heavy one from under 520 ms to 727, so none was kept. The test now takes five seeds, and is expected to fail.
+
+## One round was taken for proof
+
+**Kept: no round is more than a sixteenth of the evidence for stray loss.**
+
+A tenant beside another's pieces from its own hosts took over 2.5 s on 2 of 110 seeds, and on none with 0.6.0. That looked like a regression, but the rack's code had not changed: other timing drew other seeds.
+A trace of the reports showed the cause. The first flood proved a rate that was a fifth too high, so the next round had "room", and its late losses were all the evidence. The allowance went to its most at once.
+The link then stayed full, where nothing is measured, and lost 7%. Receivers' loss limits divided it instead of the reports. The same fault let a light stage take 800 ms for 420.
+
+| Simulated; times in ms | Before | Kept |
+|---|---|---|
+| That tenant, 110 seeds: worst, and those over 2,300 | 2,519, 4 | 2,218, none |
+| A light stage beside a heavy one on the link from the core, 60 seeds: worst | 793 | 489 |
+| The same on the link to the core | 489 | 509 |
+| One stage with 10% loss, 29 seeds: mean and worst | 2,764, 6,903 | 2,733, 3,993 |
+| A rack's first 4 s of mixed stages with queues of 64 KiB, 24 seeds: mean, and sent again | 244, 4.8% | 259, 4.0% |
+
+The last row is the price: a shallow link takes some more rounds to be known. On six seeds of it, which took 226 before:
+
+| Tried | Mean | Why not |
+|---|---|---|
+| A round is a 64th of the evidence | 262 | Slower to learn |
+| Nothing counts while a cut settles | 256 | One round after that still decides |
+| Nothing counts near a rate that was found only once | 234 | A light stage still took 861 |

@@ -104,7 +104,9 @@ def main() -> None:
         (root := data / "in/sources").mkdir(parents=True)
         fleet = Fleet(args.binary, data, root)
         client = Client([fleet.api(host) for host in HOSTS], recorder)
-        faults = Faults(fleet, Work(client, root), kinds, args.seed)
+        # Releases before 0.7.0 refuse the field.
+        work = Work(client, root, may_have_spares=not args.upgrade_to)
+        faults = Faults(fleet, work, kinds, args.seed)
         try:
             for host in HOSTS:
                 faults.boot(host)

@@ -28,14 +28,16 @@ class Shelf:
 
 
 class Work:
-    def __init__(self, client: Client, root: Path) -> None:
+    def __init__(self, client: Client, root: Path, may_have_spares: bool) -> None:
+        self.may_have_spares = may_have_spares
         self.client, self.root, self.over = client, root, threading.Event()
         self.complete, self.cancelled = Shelf(32), Shelf(8)
         self.unreleased: set[Job] = set()
 
     def run(self, rng: random.Random) -> None:
         while not self.over.wait(rng.uniform(0, 0.1)):
-            job = Job(self.client, self.root, random.Random(rng.random()))
+            own_rng = random.Random(rng.random())
+            job = Job(self.client, self.root, own_rng, self.may_have_spares)
             self.unreleased.add(job)
             spare: Job | None = job
             if rng.choice(STORIES)(job):

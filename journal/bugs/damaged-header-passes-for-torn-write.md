@@ -19,3 +19,5 @@ Past a header that is wiped, it searches each later block for one of the same st
 **Tests.** `a_flipped_bit_in_a_header_does_not_pass_for_a_torn_write`, `a_wiped_header_costs_no_frame_after_it` and `a_flows_bytes_pass_for_no_frame_behind_a_lost_header_if_the_number_can_be_guessed`.
 
 **Since 0.7.0** an empty file's name has each reused segment's salt, and segments with low numbers are rewritten after the upgrade. To take the salt from the second block was rejected, since in a fresh segment a tenant wrote that. A reused segment costs one more inode, which its first sync of the directory covers.
+
+[A later change](../lost-headers.md) finds the frame whose header is wiped, and goes on past it in a segment with a low number.

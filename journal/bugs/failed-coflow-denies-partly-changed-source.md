@@ -22,6 +22,12 @@
 
 **Second fix.** The sender keeps the terms that acknowledgements bring, and stores them when the batch is saved, if they make its sum (`source/terms.rs`). A saved batch's source is now opened as after a verdict, so all the proofs apply to it. The other receivers' terms remain for a sender that has lost its own, or lacked an acknowledgement at the saving. About 100 lines.
 
-**What nothing can prove.** A flow of a changed source, once its receiver, its sender and the receiver of a changed part have all lost what they knew. It gives `data_lost` until the source is put right.
+**Third fix.** A sender that had lost its disk, missed an acknowledgement or saved the batch under 0.6.0 stayed without the terms, so the loss of two receivers months later was enough. It now asks the flows' holders a second after it finds that it lacks any, and again at doubling pauses (`member/coflow/saved_terms.rs`).
+The steward only passes the question on, and the answers count only if they make the source's sum. A question covers 4,096 flows. About 220 lines.
 
-**Tests.** `failed_coflow_denies_partly_changed_source.py`, `partly_changed_source_repairs_no_flow.py`, `the_unchanged_part_of_a_saved_batchs_source_repairs_its_flow`, `the_other_receiver_proves_only_the_flows_that_are_right` and `an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost`.
+**What nothing can prove.** A flow of a changed source, once its receiver, its sender and the receiver of a changed part have all lost their disks before the sender could ask again. The read is refused with `data_lost` until the source is put right, and nothing is deleted.
+
+No other answer and no wait would do. Let the source now have parts *a* and *b*, which do not make its recorded sum. The saved batch may have had *a* and another *b*, or *b* and another *a*: for each there are such bytes that make the sum. The three disks that could tell are empty, so both histories leave the same bits on every host, and time adds none.
+To serve *a* would be wrong in the second. The refusal is true in both, since no copy is left and the source has changed, which the guarantees already count as a loss. Only a further copy of each flow's term would help, as in the table's first row, and the loss of that one too would lead back here.
+
+**Tests.** `failed_coflow_denies_partly_changed_source.py`, `partly_changed_source_repairs_no_flow.py`, `the_unchanged_part_of_a_saved_batchs_source_repairs_its_flow` (its tenth case is that refusal), `a_sender_that_lacks_a_saved_sources_terms_has_them_again_before_the_receivers_are_lost`, `the_other_receiver_proves_only_the_flows_that_are_right` and `an_ordinary_coflows_former_copy_is_served_though_another_flow_is_lost`.

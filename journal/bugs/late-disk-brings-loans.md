@@ -6,8 +6,6 @@
 
 **Cause.** The start ended the loans and erased their IDs. Keepers know a released coflow by its own ticket, but not by a loan's.
 
-**Fix.** A loan that ends while a disk may have its flows leaves its ID on record. Flows that the disk brings are asked about under that ID, and the steward has them dropped. The IDs in the segments would not do, since only frames that the journal lacks are read for them.
-
-**Cost.** One record for each such loan, until the disk is back or given up.
+**Fix.** A loan that ended while a disk might have its flows first left its ID on record. That missed the loans which only the late disk knew of. A loan now [shows by its ticket](../copy-states.md#leftovers).
 
 **Tests.** `late_disk_leaks_borrowed_flows.py`, `late_disk_leaves_stray_that_blocks_drain.py`.

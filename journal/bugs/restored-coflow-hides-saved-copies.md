@@ -20,10 +20,10 @@ A second copy that heard no verdict serves the flows with a recorded reading, si
 |---|---|
 | Store each flow's term | 24 bytes a flow on every holder, where runs and one sum take about 40 in all |
 | A read path of its own, beside the member | It would repeat the rules for damage, digests and versions |
-| Store the verdict of every coflow | A record that has the admission has all of a coflow that was submitted whole and not rerouted. Those write nothing more |
+| Store the verdict of every coflow | A record that has the admission has all of a coflow that was submitted whole and not rerouted. Those wrote nothing more, until [a forgotten reroute](../lost-quorums.md#what-a-surviving-record-may-not-do) showed that they must |
 
 **Cost.** One record, with no sync, on each holder of a complete coflow that was open, rerouted or copied. About 270 lines.
 
-**What no holder can prove.** A copy that the record does not place there, on a host that never heard a verdict. A forgotten reroute of its sender may have replaced those bytes, and the disk looks the same either way. If no verdict came, the sources were still owed.
+**What no holder can prove.** A copy that the record does not place there, on a host that never heard a verdict. A forgotten reroute of its sender may have replaced those bytes, and the disk looks the same either way. If no verdict came, the sources were still owed. An operator can [rescue](../rescue.md) it.
 
 **Tests.** `restored_coflow_hides_saved_copies.py`, `restored_coflow_hides_second_copy.py` and `walk/restored.rs`.

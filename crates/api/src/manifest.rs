@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::HostId;
+use crate::{HostId, Spares};
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// A new coflow: either all of its flows, or `open` to add them later in batches.
+/// A new coflow: either all of its flows, or `open` to add more in batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Submission {
@@ -17,10 +17,10 @@ pub struct Submission {
     pub flows: Vec<Flow>,
     #[serde(skip_serializing_if = "is_default")]
     pub shuffles: Vec<Shuffle>,
-    /// Flows come later, and the coflow cannot complete until it is sealed.
+    /// Batches may follow, and the coflow cannot complete until it is sealed. Any flows here are batch 0.
     #[serde(skip_serializing_if = "is_default")]
     pub open: bool,
-    /// With `open`, each batch is saved, fails or is withdrawn on its own, and the coflow completes with those
+    /// With `open` and no flows, each batch is saved, fails or is withdrawn on its own, and the coflow completes with those
     /// that are saved.
     #[serde(skip_serializing_if = "is_default")]
     pub independent: bool,
@@ -46,6 +46,9 @@ pub struct Submission {
     #[serde(skip_serializing_if = "is_default")]
     #[schema(minimum = 1, maximum = 2)]
     pub copies: Option<u8>,
+    /// With this, a receiver that is in trouble is replaced with no call, and a full one is waited for.
+    #[serde(skip_serializing_if = "is_default")]
+    pub spares: Option<Spares>,
 }
 
 impl Submission {

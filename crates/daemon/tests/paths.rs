@@ -147,15 +147,18 @@ fn submission(path: &std::path::Path) -> Call {
     let sender = Sender {
         host: 0,
         source: Source::Extents {
-            extents: vec![extent],
+            extents: [extent].into(),
             crc32c: None,
         },
         late: false,
         bytes: None,
     };
     let groups = vec![Group {
-        senders: vec![sender],
-        receivers: [0, 1].map(|host| Receiver { host, bytes: None }).into(),
+        senders: [sender].into(),
+        receivers: [0, 1]
+            .map(|host| Receiver { host, bytes: None })
+            .into_iter()
+            .collect(),
     }];
     Call::Submit {
         whole: Some(Batch { groups }),

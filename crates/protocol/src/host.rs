@@ -128,10 +128,10 @@ impl Host {
     /// When to call [`Host::handle_timeout`].
     pub fn next_deadline(&self) -> Option<Nanos> {
         // A poll can leave outputs behind, and a driver that drained those first must come back.
-        let undrained = self.plane.has_output() || self.plane.port.has_requests();
+        let undrained = self.plane.has_output() || self.has_news_in_plane();
         let own = self.meeting.filter(|_| self.cleared.is_empty());
         let own = own.or((undrained || !self.cleared.is_empty()).then(|| self.plane.now()));
-        let halves = earlier(self.transport.next_deadline(), self.plane.next_deadline());
+        let halves = earlier(self.transport.next_deadline(), self.plane.next_timer());
         earlier(halves, own)
     }
 
@@ -145,12 +145,19 @@ impl Host {
         &mut self.transport
     }
 
+    /// Stewards advance when the halves meet. So under a lag they take messages in batches, as in a busy daemon.
+    #[inline]
+    fn has_news_in_plane(&self) -> bool {
+        self.plane.port.has_requests() || self.plane.has_stirred_stewards()
+    }
+
     /// Lets the halves tell each other all that they have. Returns whether they had anything.
     #[inline]
     fn meet(&mut self, now: Nanos) -> bool {
         self.now = now;
-        let is_due = |host: &Self| host.plane.port.has_requests() || host.transport.has_events();
+        let is_due = |host: &Self| host.has_news_in_plane() || host.transport.has_events();
         if !is_due(self) && !self.transport.has_totals() {
+            self.meeting = None;
             return false;
         }
         if *self.meeting.get_or_insert(now + self.lag) > now {
@@ -160,7 +167,8 @@ impl Host {
         loop {
             (self.plane.port).exchange(now, &mut self.transport, usize::MAX);
             self.plane.handle_notices(now);
-            if !is_due(self) {
+            self.plane.advance_stewards(now);
+            if !self.plane.port.has_requests() && !self.transport.has_events() {
                 self.cleared
                     .extend(std::iter::from_fn(|| self.plane.poll_output()));
                 return true;

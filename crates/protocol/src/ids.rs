@@ -58,26 +58,21 @@ impl Ticket {
 
     /// The ticket under which a host borrows some of this coflow's flows, at a time that it gives no other loan.
     pub fn of_loan(self, borrower: HostId, micros: u64) -> Self {
-        // No host has the last number, so no loan has a copy's ticket.
-        let host = if borrower == self.host {
-            HostId::MAX
-        } else {
-            borrower
-        };
         Self {
             micros,
-            host,
-            ..self
+            host: HostId::MAX,
+            salt: self.salt ^ borrower,
         }
     }
 
-    /// As [`Self::is_copy_of`].
-    pub fn is_loan_of(self, coflow: Self) -> bool {
-        self.salt == coflow.salt && self.host != coflow.host
+    /// No host has the last number, so flows that are found with no record still show that they were only borrowed.
+    pub fn is_loan(self) -> bool {
+        self.host == HostId::MAX
     }
 
-    pub fn may_be_loan_to(self, borrower: HostId) -> bool {
-        [borrower, HostId::MAX].contains(&self.host)
+    /// As [`Self::is_copy_of`]. On a disk of format 4, a loan may have its borrower's number and its coflow's salt.
+    pub fn is_loan_of(self, coflow: Self) -> bool {
+        self.is_loan() || (self.salt == coflow.salt && self.host != coflow.host)
     }
 
     pub fn derives_from(self, coflow: Self) -> bool {

@@ -1,6 +1,9 @@
 //! What a client asks to have moved.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::HostId;
 
@@ -12,6 +15,9 @@ pub const MAX_SOURCE_BYTES: u64 = (1 << 48) - 1;
 pub const ROOT_RIGHTS: u32 = 0;
 /// What an entry or a path counts for in [`Batch::expanded_bytes`], apart from its text.
 const ITEM_BYTES: u64 = 64;
+
+/// A list that as a rule has one item. A manifest has three for each listed flow, and allocates none of them.
+pub type Few<T> = SmallVec<[T; 1]>;
 
 /// Flows that join a coflow together. They are numbered from 0: group by group, and within a
 /// group as `sender * receivers.len() + receiver`.
@@ -55,8 +61,8 @@ impl Batch {
 /// a shuffle's manifest grows with its hosts, not with its flows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
-    pub senders: Vec<Sender>,
-    pub receivers: Vec<Receiver>,
+    pub senders: Few<Sender>,
+    pub receivers: Few<Receiver>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +87,7 @@ pub struct Receiver {
 pub enum Source {
     /// Every receiver gets these extents, joined.
     Extents {
-        extents: Vec<Extent>,
+        extents: Few<Extent>,
         crc32c: Option<u32>,
     },
     /// Receiver `r` gets the bytes of `path` between entries `r` and `r + 1` of the `index` file,
@@ -115,7 +121,7 @@ impl Source {
     /// Its first file, to name it in a message.
     pub fn name(&self) -> String {
         match self {
-            Self::Extents { extents, .. } => extents.first().map(|at| at.path.clone()),
+            Self::Extents { extents, .. } => extents.first().map(|at| at.path.to_string()),
             Self::Partitioned { path, .. } | Self::Ranges { path, .. } => Some(path.clone()),
             Self::Slices { prefix, files, .. } => files.first().map(|at| prefix.clone() + &at.0),
             Self::AsUser { source, .. }
@@ -224,6 +230,49 @@ impl Source {
         !late && !self.is_self_bound()
     }
 
+    /// None unless it is a list of extents.
+    pub fn extents(&self) -> &[Extent] {
+        match self.unwrapped() {
+            Self::Extents { extents, .. } => extents,
+            _ => &[],
+        }
+    }
+
+    /// Only of files, and not of saved flows.
+    pub fn extents_mut(&mut self) -> Option<&mut Few<Extent>> {
+        match self {
+            Self::Extents { extents, .. } => Some(extents),
+            Self::AsUser { source, .. } | Self::Final { source } => source.extents_mut(),
+            _ => None,
+        }
+    }
+
+    /// Its only extent, if that is of a file and has no checksum.
+    pub fn lone_extent(&self) -> Option<&Extent> {
+        match self {
+            Self::Extents {
+                extents,
+                crc32c: None,
+            } if extents.len() == 1 => extents.first(),
+            Self::AsUser { source, .. } | Self::Final { source } => source.lone_extent(),
+            _ => None,
+        }
+    }
+
+    /// Whether both are [lone extents](Self::lone_extent), and differ at most in their places in the file.
+    pub fn is_like(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::AsUser { user, source }, Self::AsUser { source: theirs, .. }) => {
+                other.user() == Some(*user) && source.is_like(theirs)
+            }
+            (Self::Final { source }, Self::Final { source: theirs }) => source.is_like(theirs),
+            (Self::Extents { .. }, Self::Extents { .. }) => {
+                (self.lone_extent().zip(other.lone_extent())).is_some_and(|(a, b)| a.path == b.path)
+            }
+            _ => false,
+        }
+    }
+
     /// The source apart from who named it, and what they promised.
     pub fn unwrapped(&self) -> &Self {
         match self {
@@ -237,7 +286,8 @@ impl Source {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
-    pub path: String,
+    /// The extents of one file may share it.
+    pub path: Arc<str>,
     pub offset: u64,
     /// `None` runs to the end of the file.
     pub length: Option<u64>,

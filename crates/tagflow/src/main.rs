@@ -42,6 +42,7 @@ mod cluster_args;
 mod compare;
 mod daemon;
 mod demo;
+mod estimate;
 mod fabric;
 mod generate;
 mod ideal;
@@ -71,7 +72,7 @@ subcommands! {
         Wait => client::wait,
         /// Show a coflow's progress or verdict
         Status => client::simple::status,
-        /// Say what a coflow is waiting behind
+        /// Say what a coflow is waiting behind, or where its time went
         Why => client::why,
         /// List which flows each receiver has saved
         Flows => client::flows,
@@ -117,8 +118,12 @@ subcommands! {
         Disk => operator::disk,
         /// Accept a host's copied or moved directories as they are, or mark a restored snapshot
         Restore => operator::restore,
+        /// List or copy out, unconfirmed, the flows in a host's directories that no host serves
+        Rescue => operator::rescue,
     }
     "Try it on one machine" {
+        /// Forecast from Spark's event logs what Tagflow would gain
+        Estimate => estimate,
         /// Compare fair sharing with the default policy on a small local cluster
         Demo => demo,
         /// Start, disturb and stop a cluster on this machine

@@ -93,6 +93,17 @@ struct MixArgs {
     #[arg(long, value_name = "RATIO", default_value_t = 0.4, value_parser = positive)]
     #[arg(requires = "slow_host_every")]
     slow_ratio: f64,
+    /// Delay all that one host in so many sends, as if it were short of cores
+    #[arg(long, value_name = "N")]
+    late_host_every: Option<NonZeroU16>,
+    /// Each has its own delay, from 1 ms up to this
+    #[arg(
+        long,
+        value_name = "MS",
+        default_value_t = 200,
+        requires = "late_host_every"
+    )]
+    late_ms: u32,
     /// Deal the stages in turn to so many tenants of equal weight
     #[arg(long, value_name = "N", conflicts_with = "chaos")]
     tenants: Option<NonZeroUsize>,
@@ -227,6 +238,9 @@ impl Args {
             queue_bytes: conditions.queue_kib.map(|kib| kib << 10),
             mix: Mix {
                 slow_hosts: (self.mix.slow_host_every).map(|every| (every, self.mix.slow_ratio)),
+                fast_hosts: None,
+                late_hosts: (self.mix.late_host_every)
+                    .map(|every| (every, u64::from(self.mix.late_ms) * 1_000_000)),
                 tenants: self.mix.tenants,
                 urgent_every: self.mix.urgent_every,
             },

@@ -1,4 +1,4 @@
-# Built from packaging/Containerfile.
+# The one that packaging/build makes.
 image: ""
 # Directories of each node that sources may be read from. They have the same paths in the pods.
 roots: []

@@ -8,12 +8,11 @@ sender is away. 1.5 or 3.5 s later the disk fails for that file's writeback, and
 errors of the file and of its file system. It may also read the older bytes back into the cache, moving no time.
 The sender returns, and `ready` is called. It has lately opened another source there, and the disk has been idle since.
 Expected: a failure, or the submitted bytes. With --control the disk does not fail, and each must complete.
-One case is a known issue, and is in brief_pause_sends_older_bytes_of_late_source.py. It needs root, FUSE and a loop device.
+It needs root, FUSE and a loop device.
 """
 
 from itertools import product
 
 from rigs.lost_writeback import judge
 
-cases = product(("paused", "down"), ("evicted", "read back", "late"), (1.5, 3.5))
-judge(it for it in cases if it != ("paused", "late", 1.5))
+judge(product(("paused", "down"), ("evicted", "read back", "late"), (1.5, 3.5)))

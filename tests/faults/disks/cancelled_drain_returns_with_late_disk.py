@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 # Expected to fail
-# Shows by chance
 """membership.md: a host drains "until `drain --cancel`" (F11).
 
-Both disks work at the cancel. The host is killed just after it, and starts with one disk late. Each disk is tried in turn.
+Both disks work at the cancel. The host is killed just after it, and starts with one disk late. Each disk is tried in turn, up to 30 times.
 Expected: it does not drain. With --control both disks are on time.
 """
 
@@ -21,7 +20,7 @@ with SecondDisk(4) as c:
     c.start_with(0, "ab")
     for host in 1, 2, 3:
         c.start(host)
-    for late in disks[::-1] * 2:
+    for tries, late in enumerate(disks[::-1] * 30, 1):
         assert c.settled()
         assert c.command(0, "drain", "--move", "--wait") is not None
         time.sleep(1.5)  # Both journals have the drain.
@@ -33,4 +32,4 @@ with SecondDisk(4) as c:
         c.await_disks(0)
         if drains := until(lambda: c.info(0)["draining"], 2):
             break
-finish(not drains, f"draining after the cancel: {bool(drains)}")
+finish(not drains, f"draining after {tries} cancels: {drains}")

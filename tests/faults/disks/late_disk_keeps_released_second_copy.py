@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """api.md: a release frees a coflow's bytes on every host, and one that is away does so when it hears (B24).
 
 Hosts 1 and 2 save second copies, and are killed before their disk b's journal has caught up. They start without their disk a.

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""Batches that wait for one dead sender keep a host from taking any other batch of their coflow.
+"""Batches that wait for one dead sender must not keep a host from taking any other batch of their coflow.
 
 Promise (batches.md): in an independent coflow "each batch is saved, fails or is withdrawn on its own", and a silent host fails only
 "the batches that wait for it". lost-hosts.md: "A submission or a batch that names a dead host is admitted within 1.5 s", and the clients
@@ -9,9 +8,7 @@ Promise (batches.md): in an independent coflow "each batch is saved, fails or is
 Steps: host 3 dies. A driver at host 0 adds 400 batches that name it, and repeats each as the manual says. It then adds one
 between two healthy hosts, and repeats that for 20 s.
 
-Expected: 200 at once. Came: `overloaded`, until a turn happens to fall to it when those calls end, every 10 s.
-
-Cause: `add` (daemon/src/http/batches.rs:90) keeps one of the coflow's 128 turns through the whole wait for sums.
+Expected: 200 at once.
 
 With --control there are 100 such batches.
 """

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""A receiver that restarts or pauses at the first map has its partitions given to a host with no room, beside empty hosts.
+"""A receiver that restarts or pauses at the first map must not have its partitions given to a host with no room, beside empty hosts.
 
 Promise (B6, I37; clients/python/README.md): a pause costs time, and partitions go "to a host with room".
 Steps: six hosts have 100 MiB each. Hosts 1, 2 and 3 are to get 60 MiB. Host 3 pauses while the map is written.
@@ -12,13 +11,16 @@ import sys
 
 from tagflow import Client, Exchange, TagflowError
 
+from pool import until
 from rig import MIB, Cluster, finish
 
 with Cluster(6) as c:
     c.boot(
         lambda _, text: text.replace("[storage]", f"[storage]\nmax_bytes = {100 * MIB}")
     )
-    shuffle = Exchange(1, 3, hosts=[1, 2, 3], client=Client(c.home(0) + "/api.sock"))
+    owner = Client(c.home(0) + "/api.sock")
+    assert until(lambda: sum(map(bool, owner.room().values())) == 6, 60)
+    shuffle = Exchange(1, 3, hosts=[1, 2, 3], client=owner)
     pieces = [bytes([p]) * (60 * MIB) for p in range(3)]
     if "--control" not in sys.argv:
         c.daemons[3].send_signal(signal.SIGSTOP)

@@ -53,28 +53,36 @@ def mount_snapshot(path, point):
 
 
 def xfs_device(base, point):
-    """The rig's failing disk, with XFS."""
+    return failing_device("xfs", base, point)
+
+
+def failing_device(kind, base, point):
+    """The rig's failing disk, with another file system."""
     plain = device.run
 
     def run(*command):
         plain(
-            *(("mkfs.xfs", "-q", command[-1]) if command[0] == "mkfs.ext4" else command)
+            *(
+                ("mkfs." + kind, "-q", command[-1])
+                if command[0] == "mkfs.ext4"
+                else command
+            )
         )
 
     with mock.patch.object(device, "run", run):
         return device.Device(base, point, 320 << 20)
 
 
-def lose_writeback(disk, path):
+def lose_writeback(disk, path, error=errno.EIO):
     """The disk fails for just this file's writeback. Another program takes the error, and the pages are evicted."""
     with open(path, "rb") as file:
         whole, write_and_wait = ctypes.c_int64(0), 7
-        disk.error = errno.EIO
+        disk.error = error
         failed = ctypes.CDLL(None).sync_file_range(
             file.fileno(), whole, whole, write_and_wait
         )
         disk.error = 0
-        assert failed
+        assert failed, "something else has written the file out"
         with contextlib.suppress(OSError):
             os.fdatasync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 # Mechanism: the store's files
 # Expected to fail
-# Shows by chance
 """storage.md: shared segments are "punched out within about 5 s".
 
 A lone host saves four flows of 8 MiB on Btrfs, which another program then fills. The first three are released, and each segment has bytes of the last.
@@ -37,7 +36,7 @@ def held(seconds):
 
 
 # It shows in about one try of six.
-for _ in range(40):
+for tries in range(1, 101):
     with Cluster(1) as c:
         d = c.dir + "/m"
         run(
@@ -67,5 +66,5 @@ for _ in range(40):
         break
 finish(
     full < 20,
-    f"releases {answers} leave {full} MiB for 8 live ones, and {later} once the disk has room",
+    f"in try {tries}, releases {answers} leave {full} MiB for 8 live ones, and {later} once the disk has room",
 )

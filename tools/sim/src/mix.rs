@@ -3,14 +3,18 @@
 use std::num::{NonZeroU16, NonZeroUsize};
 
 use tagflow_measure::report::Conditions;
-use tagflow_protocol::HostId;
 use tagflow_protocol::request::Caller;
+use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 
 /// By default all hosts have the workload's link, and all stages one tenant and one priority.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Mix {
     /// One host in so many has a link and a disk of this share of the rate, and is told so.
     pub slow_hosts: Option<(NonZeroU16, f64)>,
+    /// The first so many hosts have a link and a disk of this multiple of the rate.
+    pub fast_hosts: Option<(HostId, f64)>,
+    /// The last host of every so many is short of cores, so all that it sends is late, by its own time up to this.
+    pub late_hosts: Option<(NonZeroU16, Nanos)>,
     /// The stages are dealt in turn to so many tenants of equal weight.
     pub tenants: Option<NonZeroUsize>,
     /// One stage in so many has a higher priority.
@@ -23,7 +27,18 @@ impl Mix {
         let slow = self
             .slow_hosts
             .filter(|(every, _)| host.is_multiple_of(every.get().into()));
-        slow.map_or(1.0, |(_, ratio)| ratio)
+        let fast = self.fast_hosts.filter(|&(count, _)| host < count);
+        slow.map_or(1.0, |(_, ratio)| ratio) * fast.map_or(1.0, |(_, ratio)| ratio)
+    }
+
+    pub(crate) fn lateness(&self, host: HostId) -> Nanos {
+        let late = self
+            .late_hosts
+            .filter(|(every, _)| (host + 1).is_multiple_of(every.get().into()));
+        // As many are late by 1 to 10 ms as by 10 to 100.
+        let power = fastrand::Rng::with_seed(host.into()).f64();
+        let ms = |most| (most as f64 / MILLISECOND as f64).powf(power);
+        late.map_or(0, |(_, most)| (ms(most) * MILLISECOND as f64) as Nanos)
     }
 
     pub(crate) fn caller(&self, stage: usize) -> Caller {
@@ -39,6 +54,10 @@ impl Mix {
         if let Some((every, ratio)) = self.slow_hosts {
             conditions.set("slow_host_every", every.get());
             conditions.set("slow_ratio", ratio);
+        }
+        if let Some((every, by)) = self.late_hosts {
+            conditions.set("late_host_every", every.get());
+            conditions.set("late_ms", by / MILLISECOND);
         }
         if let Some(tenants) = self.tenants {
             conditions.set("tenants", tenants.get());

@@ -40,6 +40,7 @@ from ._refusals import (
     WithdrawnError,
     WrongHostError,
 )
+from ._streaming import StreamingExchange
 from ._types import (
     BatchEvent,
     Estimate,
@@ -50,6 +51,7 @@ from ._types import (
     Holder,
     Holdup,
     Move,
+    Moved,
     Problem,
     Receiver,
     Risk,
@@ -88,6 +90,7 @@ __all__ = [
     "LeaseExpiredError",
     "MapsLostError",
     "Move",
+    "Moved",
     "NoDaemonError",
     "NoSpaceError",
     "NotFoundError",
@@ -107,6 +110,7 @@ __all__ = [
     "SourceMissingError",
     "Status",
     "Stock",
+    "StreamingExchange",
     "SupersededError",
     "TagflowError",
     "TooLargeError",

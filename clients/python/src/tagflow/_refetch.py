@@ -15,9 +15,15 @@ _LOOK_SECONDS = 2.0
 
 @contextmanager
 def refetching(
-    client: Client, coflow: str, partition: int | None, maps: int, deadline: Deadline
+    client: Client,
+    coflow: str,
+    partition: int | None,
+    maps: int,
+    deadline: Deadline,
+    *,
+    awaits_verdict: bool = True,
 ) -> Iterator[None]:
-    """Waits for the verdict. Then, and until the block ends, it has the partition sent again if that is lost.
+    """From the verdict until the block ends, it has the partition sent again if that is lost.
 
     With no partition, it does so for any.
     """
@@ -25,8 +31,9 @@ def refetching(
     refused: set[int] = set()
 
     def look() -> None:
-        status = client.wait(coflow, timeout=deadline.left)
-        _fetch_again(client, status, partition, maps, refused, deadline)
+        ask = client.wait if awaits_verdict else client.status
+        if (status := ask(coflow, timeout=deadline.left)).state == "complete":
+            _fetch_again(client, status, partition, maps, refused, deadline)
 
     def keep_looking() -> None:
         while not is_over.wait(_LOOK_SECONDS):
@@ -34,7 +41,8 @@ def refetching(
             with suppress(TagflowError, TimeoutError):
                 look()
 
-    look()
+    if awaits_verdict:
+        look()
     threading.Thread(target=keep_looking, daemon=True).start()
     try:
         yield

@@ -1,7 +1,9 @@
 //! How other threads get a worker's attention, and how a worker waits for that or for a datagram.
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::ptr;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
@@ -9,6 +11,11 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use tagflow_protocol::{Nanos, SECOND};
 
 use super::clock;
+
+thread_local! {
+    /// The bell that this thread has muffled, and whether it has rung that since.
+    static MUFFLED: Cell<(*const Bell, bool)> = const { Cell::new((ptr::null(), false)) };
+}
 
 pub struct Bell {
     rung: AtomicBool,
@@ -27,14 +34,19 @@ impl Bell {
 
     /// It costs a system call only if a worker is watching. Otherwise one is about to look.
     pub fn ring(&self) {
-        if !self.rung.swap(true, SeqCst) && self.watchers.load(SeqCst) > 0 {
+        if ptr::eq(MUFFLED.get().0, self) {
+            MUFFLED.set((self, true));
+        } else if !self.rung.swap(true, SeqCst) && self.watchers.load(SeqCst) > 0 {
             self.wake_watchers();
         }
     }
 
-    /// For a worker that will answer it. Until then, no ring wakes another.
-    pub fn ring_quietly(&self) {
-        self.rung.store(true, SeqCst);
+    /// This thread's rings within `work` wake nobody. Returns whether there were any, which the caller must then
+    /// answer or repeat. So `work` must wait for no disk.
+    pub fn muffled(&self, work: impl FnOnce()) -> bool {
+        let outer = MUFFLED.replace((self, false));
+        work();
+        MUFFLED.replace(outer).1
     }
 
     pub fn wake_watchers(&self) {
@@ -92,4 +104,17 @@ pub fn time_until(at: Nanos) -> Timespec {
         tv_sec: (nanos / SECOND) as _,
         tv_nsec: (nanos % SECOND) as _,
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_muffled_bell_is_silent_only_for_its_own_thread() {
+    let [bell, other] = [(); 2].map(|()| Bell::new().unwrap());
+    assert!(bell.muffled(|| bell.ring()) && !bell.is_rung());
+    assert!(!bell.muffled(|| other.ring()) && other.is_rung());
+    let from_afar = || std::thread::scope(|scope| drop(scope.spawn(|| bell.ring())));
+    assert!(!bell.muffled(from_afar) && bell.is_rung());
+    bell.answer();
+    bell.ring();
+    assert!(bell.is_rung());
 }

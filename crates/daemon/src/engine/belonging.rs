@@ -378,7 +378,8 @@ impl Node {
         let is_alone = !self.plane.is_in_touch() && self.peers.counters().peers == 0;
         (has_peers && is_alone && self.belonging.pause > LONGEST_PAUSE / 2).then(|| {
             "no host of this host's cluster answers, and no seed knows it. If the cluster has been founded anew, \
-             delete this host's key and its data, and restart it"
+             or restored from before this host joined, delete this host's key and its data, and restart it. Before \
+             that, `tagflow rescue` can copy out its flows, unconfirmed"
                 .into()
         })
     }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tagflow_protocol::Nanos;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::Queued;
+use tagflow_protocol::{MILLISECOND, Nanos};
 use tagflow_store::Removal;
 
 use super::hub::Hub;
@@ -33,6 +33,9 @@ impl Node {
                     .look(|ticket| coflows.get(&coflow_of(ticket)?).cloned());
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
+            Mail::IsWilling(caller) => {
+                _ = caller.send(!self.plane.is_draining() && self.disk.fault().is_none())
+            }
             Mail::Reload(files, caller) => {
                 hub.store.add_keys(&files.identity.keys.names());
                 let acceptance = hub.store.look_for_acceptance();
@@ -90,6 +93,7 @@ impl Node {
             identity,
             confined,
         } = files;
+        self.host_timeout = config.limits.host_timeout_ms * MILLISECOND;
         self.plane.set_limits(config.control());
         self.plane.describe(now, identity.machine.clone());
         self.peers.edit(|it| it.list = identity.list.clone());
@@ -130,6 +134,7 @@ impl Node {
             state.transport.downlink(limit),
         );
         let (transport, disk_bound) = (state.transport.counters(), state.transport.disk_bound());
+        let tenants = state.transport.tenant_bytes().into_iter();
         let mut stalls = state.stalls;
         stalls.bytes_taken_over = hub.errands.lock().bytes_taken_over;
         drop(state);
@@ -148,6 +153,9 @@ impl Node {
         Snapshot {
             uptime: Duration::from_nanos(now),
             transport,
+            tenants: tenants
+                .filter_map(|(hash, bytes)| Some((self.plane.tenant_named(hash)?.into(), bytes)))
+                .collect(),
             control,
             disk_failures: store.failures,
             store,

@@ -111,6 +111,23 @@ impl Rota {
         self.is_overdue(now)
     }
 
+    /// The same for a guest, which may also have put the next work off. Returns whether there is none now.
+    pub fn leave(&mut self, now: Nanos) -> bool {
+        if !self.is_overdue(now) {
+            self.times.work = self.due();
+            self.dismiss_standby(now);
+        }
+        !self.is_overdue(now)
+    }
+
+    /// With nothing to move, and no worker in a turn that may hang, a standby would wake for nothing.
+    fn dismiss_standby(&mut self, now: Nanos) {
+        let all_sleep = self.sleeps.iter().all(Option::is_some);
+        if self.outlook.load == Load::None && all_sleep && self.times.standby > now {
+            self.times.standby = NEVER;
+        }
+    }
+
     /// How long a standby lets pass without the end of a turn, if one is needed.
     fn patience(&self) -> Option<Nanos> {
         match self.outlook.load {
@@ -183,6 +200,7 @@ impl Rota {
             _ => Sleep::StandBy(NEVER),
         };
         self.sleeps[worker] = Some(sleep);
+        self.dismiss_standby(now);
         if worker == 0 {
             self.first_slept_at = now;
         }
@@ -294,6 +312,27 @@ mod tests {
             (rota.hand_over(2_100), rota.times.work)
         });
         assert_eq!(handed, [(false, 9_000), (false, 4_000), (true, 4_000)]);
+    }
+
+    #[test]
+    fn a_guest_moves_the_alarm_either_way_and_does_not_put_the_standby_off() {
+        let mut rota = busy();
+        let left = [4_000, 8_000, 0].map(|at| {
+            rota.outlook.work = Some(at);
+            (rota.leave(2_390), rota.times.work)
+        });
+        assert_eq!(left, [(true, 4_000), (true, 8_000), (false, 8_000)]);
+        assert_eq!(rota.times.standby, 2_000 + PATIENCE);
+    }
+
+    #[test]
+    fn the_standby_is_dismissed_with_the_last_flow_unless_a_turn_may_hang() {
+        let mut rota = busy();
+        rota.update(2_100, Outlook::default());
+        assert!(rota.leave(2_100));
+        assert_eq!(rota.times.standby, 2_000 + PATIENCE);
+        rota.sleep(0, 2_200, true);
+        assert_eq!(rota.times.standby, NEVER);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! `journal/source-queues.md` has the measurements behind its numbers.
 
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
@@ -54,6 +55,8 @@ struct Desk {
 
 struct Shared {
     desk: Latch<Desk>,
+    /// The last look found nothing to look at again, and the lines have not changed since.
+    is_calm: AtomicBool,
     hub: Weak<Hub>,
     realtime: bool,
 }
@@ -82,6 +85,7 @@ impl Waiters {
         Self {
             shared: Arc::new(Shared {
                 desk,
+                is_calm: false.into(),
                 hub,
                 realtime,
             }),
@@ -122,6 +126,9 @@ impl Waiters {
     /// read, so that a dead disk or mount stops only its own flows. After `timeout` they
     /// fail. Returns when to look again.
     pub fn look(&self, now: Nanos, hub: &Hub, timeout: Nanos) -> Option<Nanos> {
+        if self.shared.is_calm.load(Relaxed) {
+            return None;
+        }
         let mut desk = self.shared.desk.lock();
         let Desk { lines, busy, .. } = &mut *desk;
         for (task, place) in busy {
@@ -130,6 +137,7 @@ impl Waiters {
         let hung = desk.lines.give_up(now, timeout);
         let next = desk.lines.look(now);
         self.shared.publish(hub, &mut desk);
+        self.shared.is_calm.store(next.is_none(), Relaxed);
         let openings = desk.lines.openings(now);
         let short = (desk.busy.len() + openings)
             .min(MOST_THREADS)
@@ -169,6 +177,7 @@ impl Shared {
     /// Tells the workers and the transport what the lines now need. Returns whether that gives them
     /// work.
     fn publish(&self, hub: &Hub, desk: &mut Desk) -> bool {
+        self.is_calm.store(false, Relaxed);
         let (now, until) = (clock::now(), desk.lines.full_until());
         let before = hub.full_until.swap(until, Relaxed);
         let ordered = !desk.lines.orders.is_empty();

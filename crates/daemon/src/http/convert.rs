@@ -1,14 +1,17 @@
 //! Between the API's JSON types and the protocol's own. Only the shape of a manifest is checked
 //! here: hosts, sizes and paths are the protocol's to judge.
 
+use std::sync::Arc;
+
 use tagflow_api as api;
 use tagflow_protocol::control::MAX_FLOWS;
-use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
+use tagflow_protocol::manifest::{Batch, Extent, Few, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{self, Call, Estimate, Holdup, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, Run, Ticket};
 
 use super::Refusal;
 use super::kept::BYTES_PREFIX;
+use super::listed::Manifest;
 use super::problem::problem;
 
 fn bad(message: impl Into<String>) -> Refusal {
@@ -16,7 +19,9 @@ fn bad(message: impl Into<String>) -> Refusal {
 }
 
 /// Also gives the label.
-pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal> {
+pub fn submission(
+    Manifest { listed, rest }: Manifest<api::Submission>,
+) -> Result<(Call, String), Refusal> {
     let api::Submission {
         flows,
         shuffles,
@@ -26,9 +31,10 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
         label,
         priority: _,
         await_senders: _,
+        spares: _,
         copies,
         independent,
-    } = submission;
+    } = rest;
     if independent && !open {
         return Err(bad("independent needs open"));
     } else if independent && copies > Some(1) {
@@ -40,49 +46,64 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
             "a label is at most {most} bytes, with no control characters"
         )));
     }
-    let whole = match (open, flows.is_empty() && shuffles.is_empty()) {
+    let first = match (open, listed.count() + flows.len() + shuffles.len() == 0) {
         (true, true) => None,
-        (true, false) => {
-            return Err(bad(
-                "an open coflow takes its flows in batches, after it is admitted",
-            ));
-        }
         (false, true) => {
             return Err(bad(
                 "the manifest has no flows or shuffles, and is not open",
             ));
         }
-        (false, false) => Some(batch(api::Batch { flows, shuffles })?),
+        (_, false) => {
+            let rest = api::Batch { flows, shuffles };
+            Some(batch(Manifest { listed, rest })?)
+        }
     };
     let estimate = estimate.map(|estimate| Estimate {
         total_bytes: estimate.total_bytes,
         bottleneck_bytes: estimate.bottleneck_bytes,
     });
-    let call = Call::Submit {
-        whole,
-        estimate,
-        lease_ms,
+    let call = match first {
+        Some(first) if open => Call::OpenWith {
+            first,
+            estimate,
+            lease_ms,
+        },
+        whole => Call::Submit {
+            whole,
+            estimate,
+            lease_ms,
+        },
     };
     Ok((call, label))
 }
 
-pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
+pub fn batch(Manifest { mut listed, rest }: Manifest<api::Batch>) -> Result<Batch, Refusal> {
+    rest.flows.into_iter().for_each(|flow| listed.push(flow));
     // Each sender is about to get a copy of its shuffle's partitions.
     let pairs = |it: &api::Shuffle| it.senders.len() * it.receivers.len();
-    let count = batch.flows.len() + batch.shuffles.iter().map(pairs).sum::<usize>();
+    let count = listed.count() + rest.shuffles.iter().map(pairs).sum::<usize>();
     if count as u64 > MAX_FLOWS {
         let message = format!("the batch has {count} flows, and the limit is {MAX_FLOWS}");
         return Err(Refusal::new(api::Code::TooLarge, message));
     }
-    let flows = batch.flows.into_iter().enumerate();
-    let flows =
-        flows.map(|(at, one)| flow(one).map_err(|cause| bad(format!("flows[{at}]: {cause}"))));
-    let shuffles = batch.shuffles.into_iter().enumerate();
-    let shuffles = shuffles
-        .map(|(at, one)| shuffle(one).map_err(|cause| bad(format!("shuffles[{at}].{cause}"))));
-    Ok(Batch {
-        groups: flows.chain(shuffles).collect::<Result<_, _>>()?,
-    })
+    let mut groups = listed.into_groups().map_err(bad)?;
+    for (at, one) in rest.shuffles.into_iter().enumerate() {
+        groups.push(shuffle(one).map_err(|cause| bad(format!("shuffles[{at}].{cause}")))?);
+    }
+    Ok(Batch { groups })
+}
+
+/// Lets extents that follow each other in a manifest share their path.
+#[derive(Default)]
+pub struct Paths(Arc<str>);
+
+impl Paths {
+    fn share(&mut self, path: &str) -> Arc<str> {
+        if *self.0 != *path {
+            self.0 = path.into();
+        }
+        self.0.clone()
+    }
 }
 
 /// Limits files to what `user` may read, and saved flows to what `key` may.
@@ -96,7 +117,10 @@ pub fn limit(batch: &mut Batch, key: [u8; 16], user: Option<u32>) {
 }
 
 pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
-    let name = source.name();
+    let name = match source.extents().first() {
+        Some(extent) => &*extent.path,
+        None => &source.name(),
+    };
     if name.starts_with(api::FLOW_PREFIX) || name.starts_with(BYTES_PREFIX) {
         *source = Source::AsReader {
             key,
@@ -105,9 +129,9 @@ pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
     }
 }
 
-fn flow(flow: api::Flow) -> Result<Group, &'static str> {
+pub fn flow(flow: api::Flow, paths: &mut Paths) -> Result<Group, &'static str> {
     let source = match (flow.slices, &flow.path, &flow.extents, flow.crc32c) {
-        (None, ..) => extents(flow.path, flow.extents, flow.crc32c)?,
+        (None, ..) => extents(flow.path, flow.extents, flow.crc32c, paths)?,
         (
             Some(api::Slices {
                 prefix,
@@ -128,16 +152,18 @@ fn flow(flow: api::Flow) -> Result<Group, &'static str> {
     };
     let bytes = flow.bytes.or_else(|| known_length(&source));
     Ok(Group {
-        senders: vec![Sender {
+        senders: [Sender {
             host: flow.from,
             source: source.marked_final(flow.is_final),
             late: flow.late,
             bytes,
-        }],
-        receivers: vec![Receiver {
+        }]
+        .into(),
+        receivers: [Receiver {
             host: flow.to,
             bytes,
-        }],
+        }]
+        .into(),
     })
 }
 
@@ -195,7 +221,7 @@ fn check_bounds(bounds: &[u32], shuffle: &api::Shuffle) -> Result<(), String> {
 
 fn sender(sender: api::Sender) -> Result<Sender, &'static str> {
     let source = match (sender.index, sender.path, sender.extents, sender.crc32c) {
-        (None, path, parts, crc32c) => extents(path, parts, crc32c)?,
+        (None, path, parts, crc32c) => extents(path, parts, crc32c, &mut Paths::default())?,
         (Some(index), Some(path), None, None) => Source::Partitioned { path, index },
         _ => return Err("index needs path, and cannot go with extents or crc32c"),
     };
@@ -232,17 +258,20 @@ pub fn source(source: api::Source) -> Result<(Source, Option<u64>), &'static str
         })?,
         (slices, None) => {
             let (from, to) = (host, host);
-            flow(api::Flow {
-                from,
-                to,
-                path,
-                extents,
-                slices,
-                bytes,
-                late,
-                crc32c,
-                is_final,
-            })?
+            flow(
+                api::Flow {
+                    from,
+                    to,
+                    path,
+                    extents,
+                    slices,
+                    bytes,
+                    late,
+                    crc32c,
+                    is_final,
+                },
+                &mut Paths::default(),
+            )?
             .senders
             .remove(0)
         }
@@ -255,26 +284,22 @@ fn extents(
     path: Option<String>,
     parts: Option<Vec<api::Extent>>,
     crc32c: Option<u32>,
+    paths: &mut Paths,
 ) -> Result<Source, &'static str> {
+    let mut extent = |path: &str, offset, length| Extent {
+        path: paths.share(path),
+        offset,
+        length,
+    };
     let extents = match (path, parts) {
-        (Some(path), None) => vec![Extent {
-            path,
-            offset: 0,
-            length: None,
-        }],
+        (Some(path), None) => [extent(&path, 0, None)].into(),
         (None, Some(parts)) => {
-            let extent = |api::Extent {
-                              path,
-                              offset,
-                              length,
-                          }| Extent {
-                path,
-                offset,
-                length,
-            };
-            // Not collected in place: the parser left room for four, and most flows have one.
-            let mut extents = Vec::with_capacity(parts.len());
-            extents.extend(parts.into_iter().map(extent));
+            let mut extents = Few::with_capacity(parts.len());
+            extents.extend(
+                parts
+                    .iter()
+                    .map(|it| extent(&it.path, it.offset, it.length)),
+            );
             extents
         }
         (None, None) => return Err("there is no source: give path or extents"),
@@ -340,6 +365,7 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         kind: match trouble {
             Trouble::Silent => api::TroubleKind::Silent,
             Trouble::Slow => api::TroubleKind::Slow,
+            Trouble::Full => api::TroubleKind::Full,
         },
     };
     api::Status {
@@ -356,6 +382,7 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         duration_micros: status.duration_micros.map(u64::from),
         holdups: status.holdups.into_iter().map(holdup).collect(),
         troubles: status.troubles.into_iter().map(trouble).collect(),
+        moved: status.moved.into_iter().flatten().map(moved).collect(),
         copies: Some(status.copies).filter(|&copies| copies > 1),
         at_risk: status.risks.into_iter().map(risk).collect(),
         unbound: Vec::new(),
@@ -366,6 +393,35 @@ pub fn spare_copies(copies: Option<u8>) -> Result<u8, Refusal> {
     match copies.unwrap_or(1) {
         copies @ 1..=2 => Ok(copies - 1),
         _ => Err(bad("copies must be 1 or 2")),
+    }
+}
+
+pub fn spares(spares: api::Spares) -> Result<request::Spares, Refusal> {
+    match spares {
+        api::Spares::Any(api::HostKind::Stable) => Ok(request::Spares::Stable),
+        api::Spares::Hosts(mut hosts) if hosts.len() <= api::limits::SPARES => {
+            hosts.sort_unstable();
+            hosts.dedup();
+            Ok(request::Spares::Listed(hosts))
+        }
+        api::Spares::Hosts(_) => Err(bad(format!(
+            "spares lists at most {} hosts",
+            api::limits::SPARES
+        ))),
+    }
+}
+
+pub fn moved(moved: request::Moved) -> api::Moved {
+    api::Moved {
+        from: moved.from,
+        to: moved.to,
+        why: match moved.why {
+            request::Unfitness::Silent => api::Unfitness::Silent,
+            request::Unfitness::Slow => api::Unfitness::Slow,
+            request::Unfitness::Full => api::Unfitness::Full,
+            request::Unfitness::Refused => api::Unfitness::Refused,
+        },
+        flows: moved.flows,
     }
 }
 

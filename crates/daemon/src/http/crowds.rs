@@ -1,6 +1,6 @@
-//! Bounds the calls that the engine has for one coflow. Its steward looks at each of them at every event, so
-//! thousands would leave other coflows no time.
+//! Bounds the calls that the engine has for one coflow. Thousands at once would leave other coflows no time.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -13,12 +13,19 @@ use tokio::time::timeout;
 use super::Refusal;
 
 const MOST_CALLS: usize = 128;
+/// Waits that began together end together, and other coflows' calls queue behind those that have their turns.
+const MOST_ENDING_WAITS: usize = 16;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// A batch that takes longer is waiting for its senders, which costs its steward nothing. It is under
+/// [`LONGEST_WAIT`], so the next in line is not refused. At 100 ms a flood outran it, and none was refused.
+const BRIEF_TURN: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Kind {
     Status,
     Batch,
+    /// The call that ends a wait. One that gets no turn goes on without.
+    EndOfWait,
 }
 
 /// Callers are told apart, so that one with no right to the coflow cannot crowd out its owner.
@@ -49,12 +56,27 @@ impl Crowds {
         if all.len() == all.capacity() {
             all.retain(|_, turns| turns.strong_count() > 0);
         }
+        let most = match crowd.1 {
+            Kind::Status | Kind::Batch => MOST_CALLS,
+            Kind::EndOfWait => MOST_ENDING_WAITS,
+        };
         let known = all.entry(crowd).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let turns = Arc::new(Semaphore::new(MOST_CALLS));
+            let turns = Arc::new(Semaphore::new(most));
             *known = Arc::downgrade(&turns);
             turns
         })
+    }
+}
+
+/// Makes a call that may go on waiting long after its work, and so after its turn.
+pub async fn in_brief_turn<T>(turn: OwnedSemaphorePermit, call: impl Future<Output = T>) -> T {
+    let mut call = pin!(call);
+    let answer = timeout(BRIEF_TURN, &mut call).await;
+    drop(turn);
+    match answer {
+        Ok(answer) => answer,
+        Err(_) => call.await,
     }
 }
 

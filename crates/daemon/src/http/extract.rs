@@ -33,10 +33,11 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// Other kinds of UUID have no creation time, so their records could never expire safely.
+/// Other kinds of UUID have no creation time, so their records could never expire safely. Daemons issue
+/// version 8, with the same layout, once a quorum has been declared destroyed.
 pub fn require_version_7(id: CoflowId) -> Result<(), Refusal> {
     match id.get_version_num() {
-        7 => Ok(()),
+        7 | 8 => Ok(()),
         other => Err(Refusal::new(
             Code::BadRequest,
             format!("a coflow's ID must be a version 7 UUID, and {id} is version {other}"),

@@ -5,26 +5,27 @@
 //! | 0-1, 2-3 | the low halves of the source's and the destination's number |
 //! | 4 | [`WIRE_VERSION`] |
 //! | 5 | [`Kind`] in the low four bits, and in the high four a burst's stripe or a message's [mark](super::way) |
-//! | 6-9 | the destination's number for the session |
+//! | 6-9 | the destination's number for the session. In a handshake's first message, its [countersign](super::handshake) |
 //! | 10-13 | the datagram's number in the session. In a handshake, the high half of the source's number |
 //!
-//! The first five bytes keep their meaning in every version.
+//! The first five bytes keep their meaning in every version. A sealed datagram ends in its tag, and data has its
+//! [salt](super::salt) before that.
 
 use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
-pub use tagflow_protocol::transport::STRIPES;
+pub use tagflow_protocol::transport::{DATA_OVERHEAD, STRIPES};
 
 /// The version that brought this envelope and the handshake. Later ones keep both, and are agreed
 /// in the handshake.
 pub const WIRE_VERSION: u8 = 5;
 pub const HEADER_BYTES: usize = 14;
 pub const TAG_BYTES: usize = 16;
+pub const SALT_BYTES: usize = 8;
 /// Where the kind and the stripe are.
 pub const KIND_AT: usize = 5;
-/// What a data datagram holds besides flow bytes and news.
-pub const DATA_OVERHEAD: usize = ENVELOPE_BYTES + DataHeader::BYTES;
 const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
+const _: () = assert!(ENVELOPE_BYTES + SALT_BYTES + DataHeader::BYTES == DATA_OVERHEAD);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

@@ -180,8 +180,8 @@ pub fn receive(
 }
 
 const FORGOTTEN: &str = "the cluster has forgotten this host: it was gone for very long, or joined after a backup \
-    that has been restored. Its saved flows stay on its disks, but no host serves them. Keep those directories \
-    until their coflows have been run again. To use the machine as a new host, give it no key and empty ones";
+    that has been restored. Its saved flows stay on its disks, but no host serves them. `tagflow rescue` \
+    lists them and copies them out, unconfirmed. To use the machine as a new host, give it no key and empty ones";
 
 /// The two hosts, and some stable ones that differ from one machine to the next.
 fn contacts(chain: &Chain, named: [HostEntry; 2]) -> String {

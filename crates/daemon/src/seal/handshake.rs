@@ -1,10 +1,14 @@
 //! The Noise KK handshake: one round trip between hosts that know each other's public keys, in
 //! which they also agree on a wire version.
+//!
+//! A first message has a *countersign*, which is a digest of both public keys. It proves nothing, since all hosts know
+//! those. But a stranger cannot make one, and so causes no work on the curve.
 
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 use tagflow_protocol::control::membership::{Branch, Chain};
@@ -12,7 +16,7 @@ use tagflow_protocol::{HostId, Nanos};
 
 use super::curve::Resolver;
 use super::envelope::{HEADER_BYTES, Header, Kind, WIRE_VERSION};
-use crate::config::{HostEntry, PrivateKey, PrivateKeys};
+use crate::config::{HostEntry, PrivateKey, PrivateKeys, PublicKey};
 
 const PATTERN: &str = "Noise_KK_25519_AESGCM_SHA256";
 pub const MAX_MESSAGE_BYTES: usize = 1_200;
@@ -100,7 +104,7 @@ pub enum Dismissal {
 pub struct Identity {
     pub host: HostId,
     /// Peers may list any of them. The one that the chain has is the likeliest, and is first.
-    pub keys: PrivateKeys,
+    pub keys: Vec<(PrivateKey, PublicKey)>,
     pub versions: Versions,
     pub address: SocketAddr,
     /// 0 if it is not known.
@@ -142,10 +146,21 @@ impl Initiation {
 }
 
 impl Identity {
+    pub fn pairs(keys: &PrivateKeys) -> Vec<(PrivateKey, PublicKey)> {
+        Vec::from_iter(keys.iter().map(|key| (key.clone(), key.public())))
+    }
+
+    /// The key of this host's that a first message from `peer` is for, by its countersign.
+    pub fn key_for(&self, peer: &HostEntry, message: &[u8]) -> Option<&PrivateKey> {
+        let shown = Header::decode(message).ok()?.session;
+        let mut own = self.keys.iter();
+        Some(&own.find(|it| countersign(peer.key, it.1) == shown)?.0)
+    }
+
     /// Adds a `Hello` under the next of this host's keys, if one is left.
     pub fn try_next_key(&self, peer: &HostEntry, begun: &mut Initiation) -> Option<()> {
-        let key = self.keys.iter().nth(begun.tries.len())?;
-        let header = self.header(peer, Kind::Hello, 0);
+        let (key, public) = self.keys.get(begun.tries.len())?;
+        let header = self.header(peer, Kind::Hello, countersign(*public, peer.key));
         let mut state = begin(key, peer, &header, true)?;
         let hello = self.write(&mut state, header, begun.id)?;
         begun.tries.push((hello, state));
@@ -159,20 +174,20 @@ impl Identity {
         id: u32,
         hello: &[u8],
     ) -> Option<(Result<Agreed, Refusal>, Message)> {
-        self.keys.iter().find_map(|key| {
-            let mut state = begin(key, peer, &hello[..HEADER_BYTES], false)?;
-            let said = read(&mut state, hello)?;
-            let welcome = self.write(&mut state, self.header(peer, Kind::Welcome, said.id), id)?;
-            Some((self.conclude(&mut state, said), welcome))
-        })
+        let mut state = self.begin_answer(peer, hello)?;
+        let said = read(&mut state, hello)?;
+        let welcome = self.write(&mut state, self.header(peer, Kind::Welcome, said.id), id)?;
+        Some((self.conclude(&mut state, said), welcome))
+    }
+
+    fn begin_answer(&self, peer: &HostEntry, message: &[u8]) -> Option<HandshakeState> {
+        let key = self.key_for(peer, message)?;
+        begin(key, peer, &message[..HEADER_BYTES], false)
     }
 
     /// What this first message of a handshake says, if the peer made it. It may be a replay.
     pub fn open_first(&self, peer: &HostEntry, message: &[u8]) -> Option<Vec<u8>> {
-        self.keys.iter().find_map(|key| {
-            let mut state = begin(key, peer, &message[..HEADER_BYTES], false)?;
-            read_message(&mut state, message)
-        })
+        read_message(&mut self.begin_answer(peer, message)?, message)
     }
 
     /// The address that this `Hello` names, if the peer made it.
@@ -181,8 +196,9 @@ impl Identity {
     }
 
     pub fn dismissal(&self, peer: &HostEntry, cause: Dismissal) -> Option<Message> {
-        let header = self.header(peer, Kind::Dismissal, 0);
-        let mut state = begin(self.keys.iter().next()?, peer, &header, true)?;
+        let (key, public) = self.keys.first()?;
+        let header = self.header(peer, Kind::Dismissal, countersign(*public, peer.key));
+        let mut state = begin(key, peer, &header, true)?;
         write_message(&mut state, &header, &serde_json::to_vec(&cause).ok()?)
     }
 
@@ -258,6 +274,11 @@ impl Identity {
         .concat();
         write_message(state, &header, &payload)
     }
+}
+
+fn countersign(from: PublicKey, to: PublicKey) -> u32 {
+    let hash = digest(&SHA256, [from.0, to.0].as_flattened());
+    u32::from_le_bytes(*hash.as_ref().first_chunk().expect("it is longer"))
 }
 
 /// The `Hello`'s header is the prologue, which binds the keys to both hosts.

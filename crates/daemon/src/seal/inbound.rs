@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tagflow_protocol::HostId;
-use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 use tagflow_store::Sheet;
 
@@ -112,10 +111,10 @@ impl Inbound {
     fn decrypt(&mut self, session: &Session, header: Header, datagram: Range<usize>) -> bool {
         let start = self.used;
         let bytes = &mut self.plain[start..datagram.end];
-        if !session.open(header.counter, bytes, datagram.start - start) {
+        let Some(length) = session.open(header, bytes, datagram.start - start) else {
             return false;
-        }
-        let plain = &bytes[..datagram.len() - ENVELOPE_BYTES];
+        };
+        let plain = &bytes[..length];
         let body = match header.kind {
             Kind::Data | Kind::ShortData => DataHeader::decode(plain)
                 .map_or(Body::Malformed, |(header, body)| {

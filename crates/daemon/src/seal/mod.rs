@@ -1,9 +1,12 @@
 //! Authenticates and encrypts datagrams between hosts. It opens no socket and reads no clock.
 //! `docs/security.md` describes the design.
 
+mod budget;
 pub mod call;
 mod cipher;
+mod companions;
 mod contest;
+mod crossing;
 mod curve;
 mod directory;
 mod envelope;
@@ -15,6 +18,7 @@ mod peers;
 mod refusals;
 mod replay;
 mod runs;
+mod salt;
 mod session;
 mod settings;
 #[cfg(test)]

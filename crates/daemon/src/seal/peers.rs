@@ -14,7 +14,10 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::control::membership::Machine;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
+use super::budget::{Budget, Cause};
+use super::companions::{self, Rounds};
 use super::contest::{Contest, Ruling};
+use super::crossing::{Crossing, Reply};
 use super::directory::Directory;
 use super::envelope::Kind;
 use super::handshake::{Agreed, Dismissal, Identity, Initiation, Message, Refusal};
@@ -22,13 +25,13 @@ use super::inbound::Signal;
 use super::keyring::Keyring;
 use super::refusals::{Refusals, describe};
 use super::runs::{Finding, Runs};
-use super::session::Session;
+use super::session::{ROTATE_AGE, Session};
 use super::settings::Settings;
 use super::way::Way;
 use crate::config::{HostEntry, HostList, PrivateKeys};
 use crate::latch::Latch;
 
-/// A peer that has been sent nothing for this long is forgotten.
+/// A peer that has been sent nothing for this long is forgotten, unless it is a [companion](companions).
 const IDLE: Nanos = 600 * SECOND;
 const HELLO_INTERVAL: Nanos = 5 * MILLISECOND;
 /// Datagrams under lost keys are still on their way for a while after new ones are agreed.
@@ -42,8 +45,6 @@ const MAX_OFFERS: usize = 2;
 const MAX_HELD: usize = 256;
 const MAX_HELD_IN_ALL: usize = 32_768;
 const HOLD: Nanos = 2 * SECOND;
-/// The most handshakes a second that unauthenticated datagrams can make this host compute.
-const HANDSHAKES_PER_S: u32 = 4_000;
 
 /// What a handshake has shown of the membership.
 #[derive(Debug, PartialEq, Eq)]
@@ -88,6 +89,7 @@ struct Peer {
     offers: Vec<Offer>,
     initiation: Option<Box<Initiation>>,
     next_hello: Nanos,
+    crossing: Crossing,
     contest: Option<Box<Contest>>,
     held: VecDeque<(Nanos, Vec<u8>)>,
     used_at: Nanos,
@@ -103,6 +105,7 @@ struct Offer {
 
 pub struct Peers {
     settings: Settings,
+    keys: PrivateKeys,
     identity: Identity,
     directory: Directory,
     peers: FxHashMap<HostId, Peer>,
@@ -111,8 +114,8 @@ pub struct Peers {
     next_id: u32,
     ready: VecDeque<(SocketAddr, Vec<u8>)>,
     held: usize,
-    /// A second of the clock, and the handshakes that peers caused in it.
-    budget: (u64, u32),
+    budget: Budget,
+    rounds: Rounds,
     next_sweep: Nanos,
     next_dismissal: Nanos,
     counters: SealingCounters,
@@ -129,7 +132,8 @@ impl Peers {
             settings,
             events: VecDeque::new(),
             is_unheard: false,
-            identity: settings.identity(keys, &directory, seed),
+            identity: settings.identity(keys.clone(), &directory, seed),
+            keys,
             directory,
             peers: FxHashMap::default(),
             runs: FxHashMap::default(),
@@ -140,7 +144,8 @@ impl Peers {
             next_id: seed,
             ready: VecDeque::new(),
             held: 0,
-            budget: (0, 0),
+            budget: Budget::default(),
+            rounds: Rounds::default(),
             next_sweep: 0,
             next_dismissal: 0,
             counters: SealingCounters::default(),
@@ -187,12 +192,16 @@ impl Peers {
             .filter(|(host, peer)| is_stale(**host, peer));
         let stale = BTreeSet::from_iter(stale.map(|(&host, _)| host));
         self.retain(|host, _| !stale.contains(&host));
+        if self.directory.cluster == 0 {
+            self.rounds = Rounds::default();
+        }
         if own != known(&self.directory, own.0) || self.identity.cluster != self.directory.cluster {
-            self.set_keys(self.identity.keys.clone());
+            self.set_keys(self.keys.clone());
         }
     }
 
     pub fn set_keys(&mut self, keys: PrivateKeys) {
+        self.keys = keys.clone();
         self.identity = self
             .settings
             .identity(keys, &self.directory, self.identity.run);
@@ -228,7 +237,8 @@ impl Peers {
     }
 
     pub fn next_deadline(&self) -> Option<Nanos> {
-        (!self.peers.is_empty()).then_some(self.next_sweep)
+        let sweep = (!self.peers.is_empty()).then_some(self.next_sweep);
+        sweep.into_iter().chain(self.rounds.deadline()).min()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -252,11 +262,31 @@ impl Peers {
     pub fn handle_timeout(&mut self, now: Nanos) {
         if now >= self.next_sweep {
             self.next_sweep = now + IDLE / 10;
-            self.retain(|_, peer| {
-                let patience = if peer.sessions.is_empty() { HOLD } else { IDLE };
+            let (chain, own) = (self.directory.chain.clone(), self.settings.host);
+            let companions = chain.companions_of(own);
+            self.retain(|host, peer| {
+                let patience = match peer.sessions.is_empty() {
+                    true => HOLD,
+                    false if companions.binary_search(&host).is_ok() => ROTATE_AGE,
+                    false => IDLE,
+                };
                 let sealed_at = peer.sessions.last().map(|last| last.used_at.load(Relaxed));
                 now < peer.used_at.max(sealed_at.unwrap_or(0)) + patience
             });
+        }
+        self.greet_companion(now);
+    }
+
+    /// Their keys are renewed before use finds them worn, or a wide stage would renew them all.
+    fn greet_companion(&mut self, now: Nanos) {
+        let is_fresh = |it: &Arc<Session>| !it.is_worn(now + 2 * companions::LONGEST_PAUSE);
+        let has_keys = |peer: &Peer| peer.sessions.last().is_some_and(is_fresh);
+        let lacks_keys = |host| !self.peers.get(&host).is_some_and(has_keys);
+        let place = (&*self.directory.chain, self.settings.host);
+        if self.directory.cluster != 0
+            && let Some(host) = self.rounds.poll(now, place, lacks_keys)
+        {
+            self.greet(now, host);
         }
     }
 
@@ -315,11 +345,11 @@ impl Peers {
                     Kind::Welcome => {
                         self.handle_welcome(now, header.from, header.session, &message)
                     }
-                    _ if !self.spend_budget(now) => None,
+                    Kind::Dismissal => self.handle_dismissal(now, header.from, &message),
+                    _ if !self.budget.spend(now, Cause::Cheap) => None,
                     Kind::Knock => self.note(Event::Knock(message)),
                     Kind::Call => self.note(Event::Call(message)),
-                    Kind::Answer => self.note(Event::Answer(message)),
-                    _ => self.handle_dismissal(now, header.from, &message),
+                    _ => self.note(Event::Answer(message)),
                 };
                 self.counters.rejected += u64::from(accepted.is_none());
             }
@@ -329,14 +359,7 @@ impl Peers {
             Signal::UnknownSession(low_half) => {
                 self.counters.rejected += 1;
                 for from in self.directory.ending_in(low_half) {
-                    let calm = self.peers.get(&from).is_none_or(|peer| {
-                        let settled = peer.sessions.is_empty() || now >= peer.agreed_at + SETTLE;
-                        settled && now >= peer.next_hello
-                    });
-                    if calm && self.spend_budget(now) {
-                        self.greet(now, from);
-                        self.dismiss(now, from, None);
-                    }
+                    self.handle_unknown_keys(now, from);
                 }
             }
             Signal::Refused { replayed: true } => self.counters.replayed += 1,
@@ -348,12 +371,24 @@ impl Peers {
         (self.peers.get(&host)).is_some_and(|peer| !peer.sessions.is_empty())
     }
 
-    fn spend_budget(&mut self, now: Nanos) -> bool {
-        if self.budget.0 != now / SECOND {
-            self.budget = (now / SECOND, 0);
+    fn handle_unknown_keys(&mut self, now: Nanos, from: HostId) {
+        let cause = match self.peers.get(&from) {
+            _ if self.directory.get(from).is_none() => return self.dismiss(now, from, None),
+            _ if from == self.settings.host => return,
+            Some(peer) if now < peer.next_hello => return,
+            Some(peer) if !peer.sessions.is_empty() && now < peer.agreed_at + SETTLE => return,
+            Some(peer) if peer.initiation.is_some() => Cause::Cheap,
+            Some(peer) if !peer.sessions.is_empty() => Cause::OtherKeys,
+            _ => Cause::LostKeys,
+        };
+        if self.budget.spend(now, cause) {
+            self.greet(now, from);
         }
-        self.budget.1 = self.budget.1.saturating_add(1);
-        self.budget.1 <= HANDSHAKES_PER_S
+    }
+
+    /// Whether the first message of a handshake is worth the work of opening it.
+    fn affords(&mut self, now: Nanos, from: &HostEntry, message: &[u8]) -> bool {
+        self.identity.key_for(from, message).is_some() && self.budget.spend(now, Cause::Greeting)
     }
 
     fn fresh_id(&mut self) -> u32 {
@@ -394,6 +429,9 @@ impl Peers {
         let Some(entry) = self.directory.get(from) else {
             return self.handle_outsider(now, from, &hello);
         };
+        if self.identity.key_for(&entry, &hello).is_none() {
+            return self.refuse_keys(now, from);
+        }
         let offers = self.peers.get(&from).map_or(&[][..], |peer| &peer.offers);
         let answer = match offers.iter().find(|offer| offer.hello == hello) {
             Some(offer) => {
@@ -401,7 +439,10 @@ impl Peers {
                 (offer.session.address, offer.welcome.clone())
             }
             None => {
-                self.spend_budget(now).then_some(())?;
+                if self.passes_over(now, from, &hello) {
+                    return Some(());
+                }
+                self.budget.spend(now, Cause::Greeting).then_some(())?;
                 let id = self.fresh_id();
                 let (agreed, welcome) = match self.identity.respond(&entry, id, &hello) {
                     Some((Ok(agreed), welcome)) => (agreed, welcome),
@@ -409,10 +450,7 @@ impl Peers {
                         self.ready.push_back((entry.address, welcome));
                         return self.refuse(now, from, cause);
                     }
-                    None => {
-                        self.note(Event::Stranger);
-                        return self.refuse(now, from, Refusal::Keys);
-                    }
+                    None => return self.refuse_keys(now, from),
                 };
                 if !self.may_be_at(now, &entry, agreed.address) {
                     return Some(());
@@ -438,6 +476,30 @@ impl Peers {
         Some(())
     }
 
+    fn refuse_keys(&mut self, now: Nanos, from: HostId) -> Option<()> {
+        self.note(Event::Stranger);
+        self.refuse(now, from, Refusal::Keys)
+    }
+
+    /// Whether this host's own handshake takes the place of one that has [crossed](super::crossing) it. In a
+    /// contest the two are with different machines.
+    fn passes_over(&mut self, now: Nanos, from: HostId, hello: &Message) -> bool {
+        let leads = |peer: &&mut Peer| self.settings.host < from && peer.contest.is_none();
+        let Some(peer) = self.peers.get_mut(&from).filter(leads) else {
+            return false;
+        };
+        let greeted_at = peer.initiation.as_ref().map(|it| it.begun_at);
+        match (
+            peer.crossing.reply(now, greeted_at, hello),
+            peer.sessions.last().cloned(),
+        ) {
+            (Reply::GreetAgain, _) => self.greet(now, from),
+            (Reply::Confirm, Some(session)) => self.seal(&session, Kind::Padding, &[]),
+            _ => return false,
+        }
+        true
+    }
+
     /// Whether the host gets a session at the address that its `Hello` has named.
     fn may_be_at(&mut self, now: Nanos, entry: &HostEntry, address: SocketAddr) -> bool {
         if address == entry.address || self.directory.hints.get(&entry.host) == Some(&address) {
@@ -458,12 +520,12 @@ impl Peers {
 
     /// A `Hello` that names a host which may have no session.
     fn handle_outsider(&mut self, now: Nanos, from: HostId, hello: &[u8]) -> Option<()> {
-        self.spend_budget(now).then_some(())?;
         self.dismiss(now, from, Some(hello));
         let Some(entry) = self.directory.newcomer(from) else {
             self.note(Event::Stranger);
             return None;
         };
+        self.affords(now, &entry, hello).then_some(())?;
         self.identity.open_first(&entry, hello)?;
         self.note(Event::Newcomer(from, self.directory.list.machine(from)?))
     }
@@ -482,6 +544,7 @@ impl Peers {
 
     fn handle_dismissal(&mut self, now: Nanos, from: HostId, message: &[u8]) -> Option<()> {
         let entry = self.directory.get(from)?;
+        self.affords(now, &entry, message).then_some(())?;
         match serde_json::from_slice(&self.identity.open_first(&entry, message)?).ok()? {
             Dismissal::Left => self.note(Event::Dismissed),
             Dismissal::Overlapped(run) if run == self.identity.run => {
@@ -553,6 +616,10 @@ impl Peers {
         {
             peer.offers.remove(at);
             peer.offers.shrink_to_fit();
+            if session.peer < self.settings.host {
+                // The peer has passed over a greeting that crossed its own.
+                (peer.initiation).take_if(|own| own.begun_at <= session.begun_at);
+            }
             if self.is_of_current_run(now, &session, session.begun_at) {
                 self.adopt(now, session);
             }

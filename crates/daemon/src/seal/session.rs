@@ -13,15 +13,16 @@ use tagflow_protocol::{HostId, Nanos, SECOND};
 
 use super::Settings;
 use super::cipher::Cipher;
-use super::envelope::{DATA_OVERHEAD, HEADER_BYTES, Header, Kind, TAG_BYTES};
+use super::envelope::{DATA_OVERHEAD, HEADER_BYTES, Header, Kind, SALT_BYTES, TAG_BYTES};
 use super::handshake::Agreed;
 use super::replay::ReplayWindow;
+use super::salt;
 use super::way::Way;
 use crate::config::HostEntry;
 use crate::latch::Latch;
 
 /// A key is replaced after this long, if its use has not worn it out before.
-const ROTATE_AGE: Nanos = 3_600 * SECOND;
+pub(super) const ROTATE_AGE: Nanos = 3_600 * SECOND;
 
 pub struct Session {
     host: HostId,
@@ -108,17 +109,11 @@ impl Session {
         }
     }
 
-    /// Seals a datagram whose body is in place.
-    fn seal_in_place(&self, header: Header, datagram: &mut [u8]) {
-        let (head, rest) = datagram.split_at_mut(HEADER_BYTES);
-        head.copy_from_slice(&header.encode());
-        self.sealing.seal(header.counter, head, rest);
-    }
-
     /// A message has its [`Way`]'s `mark` where data has its stripe.
     pub fn seal(&self, kind: Kind, mark: u8, body: &[u8]) -> Option<Vec<u8>> {
-        let mut datagram = [&[0; HEADER_BYTES], body, &[0; TAG_BYTES]].concat();
-        self.seal_in_place(self.header(kind, mark, self.reserve(1)?), &mut datagram);
+        let header = self.header(kind, mark, self.reserve(1)?);
+        let mut datagram = [&header.encode(), body, &[0; TAG_BYTES]].concat();
+        self.sealing.seal_message(header.counter, &mut datagram);
         Some(datagram)
     }
 
@@ -135,7 +130,7 @@ impl Session {
         let count = carried.div_ceil(size - DATA_OVERHEAD);
         let out = &mut out[..carried + count * DATA_OVERHEAD];
         let mut bodies = Vec::from_iter(out.chunks_mut(size).map(|datagram| {
-            let (trailer, end) = (header.encode(), datagram.len() - TAG_BYTES);
+            let (trailer, end) = (header.encode(), datagram.len() - SALT_BYTES - TAG_BYTES);
             let text = &mut datagram[HEADER_BYTES..end];
             let (body, tail) = text.split_at_mut(text.len() - trailer.len());
             tail.copy_from_slice(&trailer);
@@ -145,17 +140,23 @@ impl Session {
         read(&mut bodies)?;
         Ok(self.reserve(count).map(|first| {
             for (counter, datagram) in (first..).zip(out.chunks_mut(size)) {
-                self.seal_in_place(self.header(kind, stripe, counter), datagram);
+                let header = self.header(kind, stripe, counter);
+                datagram[..HEADER_BYTES].copy_from_slice(&header.encode());
+            }
+            let salt = salt::draw().unwrap_or_else(|| self.sealing.salt_of(first, size, out));
+            for (counter, datagram) in (first..).zip(out.chunks_mut(size)) {
+                self.sealing.seal_data(counter, salt, datagram);
             }
             &*out
         }))
     }
 
-    /// Decrypts the datagram in `bytes[from..]` to the start of `bytes`. Returns whether it is
-    /// authentic. It may still be a replay.
-    pub(super) fn open(&self, counter: u64, bytes: &mut [u8], from: usize) -> bool {
-        let head: [u8; HEADER_BYTES] = *bytes[from..].first_chunk().expect("it has a header");
-        self.opening
-            .open(counter, &head, bytes, from + HEADER_BYTES)
+    /// Decrypts the datagram in `bytes[from..]` to the start of `bytes`. Returns the plaintext's
+    /// length, if it is authentic. It may still be a replay.
+    pub(super) fn open(&self, header: Header, bytes: &mut [u8], from: usize) -> Option<usize> {
+        match header.kind.is_data() {
+            true => self.opening.open_data(header.counter, bytes, from),
+            false => self.opening.open_message(header.counter, bytes, from),
+        }
     }
 }

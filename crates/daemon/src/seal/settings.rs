@@ -49,7 +49,7 @@ impl Settings {
         }
         Identity {
             host: self.host,
-            keys,
+            keys: Identity::pairs(&keys),
             run,
             address: self.address,
             cluster: directory.cluster,

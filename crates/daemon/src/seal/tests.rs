@@ -10,7 +10,7 @@ use tagflow_protocol::control::membership::{Chain, Change, Entry, Proposal, Toke
 use tagflow_protocol::transport::{DataHeader, News};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
-use super::envelope::HEADER_BYTES;
+use super::envelope::{HEADER_BYTES, SALT_BYTES, TAG_BYTES};
 use super::*;
 use crate::config::{HostEntry, HostList, JoinToken, PrivateKey, PrivateKeys};
 
@@ -340,6 +340,59 @@ fn hosts_that_greet_each_other_at_once_both_get_through() {
     assert!(pair.say(0, b"c") && pair.say(1, b"d"));
 }
 
+fn count_of(kind: Kind, pair: &Pair) -> usize {
+    let is_it = |it: &&(_, Vec<u8>)| envelope::Header::decode(&it.1).unwrap().kind == kind;
+    pair.recorded.iter().filter(is_it).count()
+}
+
+#[test]
+fn greetings_that_cross_cost_one_handshake_however_they_are_repeated() {
+    let mut pair = Pair::new(1_000);
+    pair.queue(0, b"a");
+    pair.queue(1, b"b");
+    let hellos = [0, 1].map(|host| pair.hosts[host].poll().unwrap().1);
+    for _ in 0..2 {
+        pair.carry(0, &hellos[1..]);
+        pair.carry(1, &hellos[..1]);
+    }
+    pair.settle();
+    pair.carry(0, &hellos[1..]);
+    pair.settle();
+    assert_eq!(pair.messages, [[b"b"], [b"a"]]);
+    // The second is a copy of the first.
+    assert_eq!(count_of(Kind::Welcome, &pair), 2);
+    assert!(pair.hosts.iter().all(|it| it.counters().handshakes == 1));
+}
+
+#[test]
+fn a_host_that_starts_just_after_it_was_greeted_waits_for_no_repeat() {
+    let mut pair = Pair::new(1_000);
+    pair.queue(0, b"a");
+    pair.hosts[0].poll();
+    pair.now += 10 * MILLISECOND;
+    pair.queue(1, b"b");
+    pair.settle();
+    assert_eq!(pair.messages, [[b"b"], [b"a"]]);
+}
+
+#[test]
+fn a_host_whose_own_greetings_never_arrive_soon_answers_the_others() {
+    let mut pair = Pair::new(1_000);
+    pair.queue(0, b"a");
+    let is_through = [0, 100, 250].map(|ms| {
+        pair.now = ms * MILLISECOND;
+        pair.queue(1, b"b");
+        while let Some((to, bytes)) = pair.hosts.iter_mut().find_map(Peers::poll) {
+            let to = usize::from(to.port() - 1);
+            if (to, envelope::Header::decode(&bytes).unwrap().kind) != (1, Kind::Hello) {
+                pair.carry(to, &[bytes]);
+            }
+        }
+        !pair.messages[0].is_empty()
+    });
+    assert_eq!(is_through, [false, false, true]);
+}
+
 #[test]
 fn adjacent_datagrams_open_as_one_run() {
     let mut pair = Pair::new(1_000);
@@ -382,10 +435,18 @@ fn a_host_that_resumes_from_a_snapshot_of_its_memory_repeats_no_key_stream() {
         datagram.unwrap()[HEADER_BYTES..][..16].to_vec()
     });
     assert_ne!(streams[0], streams[1]);
+    let nonces = [0, 1].map(|offset| {
+        session.sealed.store(snapshot, Relaxed);
+        let datagram = seal_sevens(&session, offset, 100, &mut [0; 300]).to_vec();
+        let salt = datagram.len() - TAG_BYTES - SALT_BYTES;
+        let counter = envelope::Header::decode(&datagram).unwrap().counter;
+        (counter, datagram[salt..][..SALT_BYTES].to_vec())
+    });
+    assert_eq!(nonces[0].0, nonces[1].0);
+    assert_ne!(nonces[0].1, nonces[1].1);
 }
 
 #[test]
-#[should_panic(expected = "the peer must wait")] // Expected to fail
 fn a_strangers_flood_delays_no_session() {
     let mut pair = Pair::new(1 << 20);
     let mut stranger = boot(0, 7, 1 << 20);
@@ -397,6 +458,35 @@ fn a_strangers_flood_delays_no_session() {
         pair.hosts[1].handle(0, Signal::Handshake(header, hello.clone()));
     }
     assert!(pair.say(0, b"hello"), "the peer must wait");
+}
+
+#[test]
+fn a_flood_of_any_other_kind_delays_neither_a_session_nor_the_mending_of_a_restart() {
+    let flood = |pair: &mut Pair| {
+        let kinds = [Kind::Knock, Kind::Call, Kind::Dismissal, Kind::Message];
+        for (from, kind) in [1, 7]
+            .into_iter()
+            .flat_map(|it| kinds.map(|kind| (it, kind)))
+        {
+            let (to, stripe, session, counter) = (1, 0, 12_345, 0);
+            let header = envelope::Header {
+                from,
+                to,
+                kind,
+                stripe,
+                session,
+                counter,
+            };
+            let datagram = [&header.encode()[..], &[0; 100]].concat();
+            pair.deliver(1, &vec![datagram; 5_000]);
+        }
+    };
+    let mut pair = Pair::new(1 << 20);
+    flood(&mut pair);
+    assert!(pair.say(0, b"hello"));
+    pair.hosts[1] = boot(1, 99, 1 << 20);
+    flood(&mut pair);
+    assert!(!pair.say(0, b"lost") && pair.say(0, b"after") && pair.now < SECOND);
 }
 
 #[test]
@@ -663,4 +753,40 @@ fn a_hello_that_keeps_coming_shows_that_its_answers_are_lost() {
         pair.hosts[1].take_unheard()
     });
     assert_eq!(unheard, [false, false, true]);
+}
+
+/// Lets time pass for hosts whose chain is confirmed.
+fn pass(pair: &mut Pair, span: Nanos) {
+    let end = pair.now + span;
+    loop {
+        for host in &mut pair.hosts {
+            host.handle_timeout(pair.now);
+        }
+        pair.settle();
+        let next = pair.hosts.iter().filter_map(Peers::next_deadline).min();
+        match next.filter(|&at| at < end) {
+            Some(at) => pair.now = at,
+            None => return pair.now = end,
+        }
+    }
+}
+
+#[test]
+fn companions_have_fresh_keys_whenever_they_first_speak() {
+    let (mut pair, chain) = (Pair::new(1_000), Arc::new(chain([0, 1])));
+    for host in &mut pair.hosts {
+        host.edit(|directory| directory.follow(chain.clone(), chain.cluster()));
+    }
+    // The first greetings are lost.
+    pair.mtu = 0;
+    pass(&mut pair, 2 * SECOND);
+    pair.mtu = usize::MAX;
+    for seconds in [10, 900, 2_700, 7_200, 3_000] {
+        pass(&mut pair, seconds * SECOND);
+        let before = pair.recorded.len();
+        assert!(pair.say(0, b"offer") && pair.say(1, b"grant"));
+        assert_eq!(pair.recorded.len(), before + 2, "after {seconds} s");
+    }
+    // One at the start, and one each 50 to 55 minutes.
+    assert_eq!(pair.hosts[0].counters().handshakes, 5);
 }

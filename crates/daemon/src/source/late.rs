@@ -1,5 +1,6 @@
 //! One coflow's sources that have yet to appear, and when to look for them.
 
+use std::mem::take;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::quiet::{changed_ns, is_old};
+use super::sentinel::Sentinel;
 use super::visits::Visit;
 
 /// A round comes after a quarter of the time that the newest source has waited, within these.
@@ -44,6 +46,17 @@ impl Looks {
     }
 }
 
+/// What a try leaves for the next, if it does not find its source in place.
+#[derive(Default)]
+pub(super) struct Miss {
+    /// The path that was tried last, and so the one that a fault is about.
+    pub path: String,
+    pub began: Nanos,
+    /// That name leads nowhere, so the file can appear with no change to its directory.
+    pub is_link: bool,
+    pub sentinel: Option<Arc<Sentinel>>,
+}
+
 /// A directory's inode and time.
 type Seen = (u64, u64);
 
@@ -51,6 +64,7 @@ type Seen = (u64, u64);
 pub(super) struct Look {
     name: PathBuf,
     is_crowded: bool,
+    began: Nanos,
 }
 
 impl Look {
@@ -68,6 +82,8 @@ impl Look {
 struct Directory {
     /// As it was just before its sources were last looked for.
     seen: Option<Seen>,
+    /// When it was last found to be the same.
+    unchanged_at: Option<Nanos>,
     tokens: Vec<u64>,
 }
 
@@ -82,8 +98,6 @@ pub(super) struct Late {
     looks: u64,
     newest: Nanos,
     last_round: Nanos,
-    /// The start of the round before, which found none of those that still wait.
-    pub absent_at: Nanos,
 }
 
 impl Late {
@@ -125,7 +139,7 @@ impl Late {
         let looks = |dir: &Directory| dir.tokens.len().min(FEW) as u64;
         self.set_looks(self.directories.values().map(looks).sum());
         self.round = self.directories.keys().cloned().collect();
-        self.absent_at = std::mem::replace(&mut self.last_round, now);
+        self.last_round = now;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -136,22 +150,28 @@ impl Late {
         !self.round.is_empty()
     }
 
-    pub fn next_look(&mut self) -> Option<Look> {
+    pub fn next_look(&mut self, began: Nanos) -> Option<Look> {
         let name = self.round.pop()?;
         let is_crowded = self.directories.get(&name)?.tokens.len() > FEW;
-        Some(Look { name, is_crowded })
+        Some(Look {
+            name,
+            is_crowded,
+            began,
+        })
     }
 
-    /// Takes the directory's sources, if what the look `found` makes them worth another try.
-    pub fn end_look(&mut self, look: &Look, found: Option<Seen>) -> Vec<u64> {
+    /// Takes the directory's sources, if what the look `found` makes them worth another try. Also gives the last time
+    /// at which it had gained no name since their tries.
+    pub fn end_look(&mut self, look: &Look, found: Option<Seen>) -> (Vec<u64>, Option<Nanos>) {
         let Some(directory) = self.directories.get_mut(&look.name) else {
-            return Vec::new();
+            return (Vec::new(), None);
         };
         let before = std::mem::replace(&mut directory.seen, found);
-        match before.is_some() && before == found {
-            true => Vec::new(),
-            false => std::mem::take(&mut directory.tokens),
+        if before.is_some() && before == found {
+            directory.unchanged_at = Some(look.began);
+            return (Vec::new(), None);
         }
+        (take(&mut directory.tokens), directory.unchanged_at.take())
     }
 
     fn set_looks(&mut self, looks: u64) {

@@ -6,7 +6,6 @@
 
 use std::fs::File;
 use std::io;
-use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 use tagflow_protocol::io::History;
@@ -27,62 +26,30 @@ const LONGEST_WAY: Nanos = 600 * SECOND;
 const WRITTEN_OUT: Nanos = 600 * SECOND;
 /// Time for a read that is under way to be counted.
 const BETWEEN_LOOKS: Nanos = 20 * MILLISECOND;
-/// A longer gap in the looking for late sources is a stop.
-const MOST_UNSOUGHT: Nanos = 3 * SECOND;
-
-/// When a late source got its name, which stands for its call.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Arrival {
-    /// Between the last two looks.
-    Seen,
-    /// During a stop of this process, which began after this time.
-    After(Nanos),
-    /// Before the first look.
-    Unknown,
-}
-
-impl Arrival {
-    pub fn after(absent_at: Option<Nanos>) -> Self {
-        match absent_at {
-            Some(at) if at >= looking_since() => Self::Seen,
-            Some(at) => Self::After(at),
-            None => Self::Unknown,
-        }
-    }
-}
-
-/// Since when late sources have been looked for with no stop, however long a round of them takes. The opener's threads
-/// call it several times a second while any is awaited.
-pub(super) fn looking_since() -> Nanos {
-    static SPAN: Mutex<(Nanos, Nanos)> = Mutex::new((0, 0));
-    let (since, until) = &mut *SPAN.lock().unwrap();
-    let now = clock::now();
-    if now - std::mem::replace(until, now) > MOST_UNSOUGHT {
-        *since = now;
-    }
-    *since
-}
 
 /// Judges one opening. Its times are on [`clock::now`], and may precede the process.
 pub(super) struct Inquest {
     history: History,
-    /// Set if the source is late.
-    arrival: Option<Arrival>,
+    is_late: bool,
+    /// When a late source was last seen not to be in place. Its rename, which stands for its call, came later.
+    absent_at: Option<Nanos>,
     doubted_until: Option<i64>,
 }
 
 impl Inquest {
-    pub fn new(history: History, arrival: Option<Arrival>) -> Self {
+    pub fn new(history: History, is_late: bool, absent_at: Option<Nanos>) -> Self {
         Self {
             history,
-            arrival,
+            is_late,
+            absent_at,
             doubted_until: None,
         }
     }
 
     /// Whether the source must have been read before [`Self::hold`].
     pub fn needs_bytes(&self, opened: &Opened) -> bool {
-        self.deadline().is_some() && opened.at_risk.iter().any(|it| it.may_lack_sign)
+        let needs_proof = |it: &Pinned, deadline| it.may_lack_sign && exposed_until(it) > deadline;
+        (self.deadline()).is_some_and(|at| opened.at_risk.iter().any(|it| needs_proof(it, at)))
     }
 
     /// Gives the time until which bytes may have been lost, unless that is known to be excused. Also says whether
@@ -97,6 +64,7 @@ impl Inquest {
             return Ok((None, false));
         }
         self.check_mounts(opened, pace).await?;
+        let may_be_cut = self.doubted_until.is_some();
         for pinned in files {
             let visit = pace.visit(pinned, || ()).await?;
             pinned.check_writeback(roots)?;
@@ -106,7 +74,8 @@ impl Inquest {
             if let Some(written) = written.transpose()? {
                 is_fragile |= written != Written::All;
                 if written != Written::Nothing {
-                    self.check_uncounted(pinned, opened, pace).await?;
+                    self.check_uncounted((pinned, written), opened, pace)
+                        .await?;
                 }
             }
             pace.pause_if_due().await;
@@ -114,9 +83,13 @@ impl Inquest {
         let suspects = opened.ranges().filter(|it| it.0.is_suspect());
         for (pinned, bytes) in Vec::from_iter(suspects) {
             // Sparse files show the same signs, and only a call can vouch for one.
-            if self.arrival.is_some() || !self.excuses(pinned.watched_since() as i64) {
+            if self.is_late || !self.excuses(pinned.watched_since() as i64) {
                 let _visit = pace.visit(pinned, || ()).await?;
-                pinned.clear_suspicion(roots, bytes)?;
+                let blame = |fault| match fault {
+                    Fault::Unusable(_) if may_be_cut => remounted(pinned),
+                    other => other,
+                };
+                pinned.clear_suspicion(roots, bytes).map_err(blame)?;
             }
             pace.pause_if_due().await;
         }
@@ -125,12 +98,6 @@ impl Inquest {
 
     /// A power cut cannot have changed a file whose file system has stayed mounted.
     async fn check_mounts(&mut self, opened: &Opened, pace: &mut Pace) -> Result<(), Fault> {
-        let remounted = |file: &Pinned| {
-            let cause = "may have lost bytes: its file system has been mounted again, perhaps after a \
-                         power cut, and it is not known to have been synced before; write it again, and \
-                         submit a new coflow";
-            Err(unusable(Code::SourceChanged, &file.path, cause))
-        };
         let (footing, mut mounts) = (self.history.footing, Mounts::default());
         let newest = (!opened.at_risk.is_empty()).then(|| ago(mounts::least_age()));
         // A mount from the call's first second is excused only if this opening is from then too.
@@ -149,12 +116,12 @@ impl Inquest {
             let mounted_at = ago(mounts::age(mount));
             let is_exposed = footing.is_none() && born_at(pinned) < Some(mounted_at);
             if is_exposed && !self.excuses(counted_at(mounted_at)) {
-                return remounted(pinned);
+                return Err(remounted(pinned));
             }
             pace.pause_if_due().await;
         }
         match footing.zip(opened.at_risk.first()) {
-            Some((footing, first)) if footing.mounts != mounts.hash() => remounted(first),
+            Some((footing, first)) if footing.mounts != mounts.hash() => Err(remounted(first)),
             _ => Ok(()),
         }
     }
@@ -162,14 +129,12 @@ impl Inquest {
     /// For a file that may have been written out, where a failure can leave older bytes and no sign.
     async fn check_uncounted(
         &mut self,
-        pinned: &Pinned,
+        (pinned, written): (&Pinned, Written),
         opened: &Opened,
         pace: &Pace,
     ) -> Result<(), Fault> {
-        let watched_since = pinned.watched_since();
-        let settled_at = dated(Duration::from_nanos(pinned.changed_ns)) + WRITTEN_OUT as i64;
-        let until = settled_at.min(watched_since as i64);
-        if self.arrival == Some(Arrival::Seen) || Some(until) <= self.surely_excused() {
+        let (watched_since, until) = (pinned.watched_since(), exposed_until(pinned));
+        if Some(until) <= self.surely_excused() {
             return Ok(());
         }
         let Some(deadline) = self.deadline() else {
@@ -181,6 +146,12 @@ impl Inquest {
         if until <= deadline {
             return Ok(());
         }
+        if written == Written::Reserved {
+            let _visit = pace.visit(pinned, || ()).await?;
+            if pinned.fills_its_blocks(&opened.roots)? {
+                return Ok(());
+            }
+        }
         let mut cached_since = None;
         for look in 0.. {
             // The count of reads needs two looks, and one sync then serves all of the coflow's sources.
@@ -190,7 +161,8 @@ impl Inquest {
             let _visit = pace.visit(pinned, || ()).await?;
             let file = pinned.reopen(&opened.roots, Wait::AsNeeded)?;
             let now = clock::now();
-            cached_since = is_cached(&file, pinned, deadline).then(|| cached_since.unwrap_or(now));
+            let is_cached = !opened.digests.is_empty() && is_cached(&file, pinned, deadline);
+            cached_since = is_cached.then(|| cached_since.unwrap_or(now));
             if cached_since.is_some_and(|since| now - since >= BETWEEN_LOOKS) {
                 break;
             } else if look == 0 || cached_since.is_some() {
@@ -209,10 +181,8 @@ impl Inquest {
 
     /// The time up to which a failed writeback is excused, if no steward need be asked.
     fn deadline(&self) -> Option<i64> {
-        match self.arrival {
-            Some(Arrival::After(at)) => self.history.excused_until.max(Some((at + SECOND) as i64)),
-            _ => self.history.excused_until,
-        }
+        let of_rename = self.absent_at.map(|at| (at + SECOND) as i64);
+        self.history.excused_until.max(of_rename)
     }
 
     /// A time that precedes the end of the call's first second.
@@ -230,6 +200,18 @@ impl Inquest {
         }
         self.history.excused_until.is_none()
     }
+}
+
+fn remounted(file: &Pinned) -> Fault {
+    let cause = "may have lost bytes: its file system has been mounted again, perhaps after a power cut, and \
+                 it is not known to have been synced before; write it again, and submit a new coflow";
+    unusable(Code::SourceChanged, &file.path, cause)
+}
+
+/// The end of the time in which a writeback of this file can have failed unheard.
+fn exposed_until(file: &Pinned) -> i64 {
+    let settled_at = dated(Duration::from_nanos(file.changed_ns)) + WRITTEN_OUT as i64;
+    settled_at.min(file.watched_since() as i64)
 }
 
 /// Whether all that has been read of a file was in the page cache at this time, or was written since.

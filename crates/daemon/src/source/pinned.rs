@@ -89,8 +89,7 @@ impl Pinned {
     /// With `guarded`, also tries to show that the file gets no writer from now on.
     pub fn open(roots: &Roots, path: &str, guarded: bool) -> Result<(File, Arc<Self>), Fault> {
         let file = roots.open(path, Wait::AsNeeded)?;
-        let about = retry_on_intr(|| rustix::fs::fstatfs(&file));
-        let kind = about.map_or(0, |it| it.f_type as u32);
+        let kind = kind_of(&file);
         let disk = DISKS.contains(&kind);
         let medium = match kind {
             TMPFS => Medium::Memory,
@@ -268,6 +267,18 @@ impl Pinned {
         refuted.map_err(|cause| self.unwritten(cause))
     }
 
+    /// For a file that was [`Written::Reserved`], and so has no older bytes. It is written out, which reaches every
+    /// block only if it has lost no page.
+    pub fn fills_its_blocks(&self, roots: &Roots) -> Result<bool, Fault> {
+        let file = self.reopen(roots, Wait::AsNeeded)?;
+        self.has_its_length(&file)?;
+        let signs = [Sign::Unwritten, Sign::Holes];
+        let is_whole = signs
+            .iter()
+            .all(|it| it.refute(&file, 0..self.length).is_ok());
+        self.check_writeback(roots).map(|()| is_whole)
+    }
+
     /// Looks for a sign that no sound file shows.
     pub fn check_first_block(&self, roots: &Roots) -> Result<(), Fault> {
         let Some(Sign::Unwritten) = self.sign else {
@@ -400,6 +411,18 @@ impl Pinned {
     pub fn unfinished(&self) -> Fault {
         let cause = "is still open for writing, and may have changed since it was submitted; close it, or declare its `crc32c`";
         Fault::Passing(error(Code::SourceChanged, &self.path, cause))
+    }
+}
+
+fn kind_of(file: &File) -> u32 {
+    retry_on_intr(|| rustix::fs::fstatfs(file)).map_or(0, |it| it.f_type as u32)
+}
+
+/// [`Pinned::may_lack_sign`], for the files that a directory will have.
+pub(super) fn may_lack_signs(directory: &File, device: u64) -> bool {
+    match kind_of(directory) {
+        EXT4 => !Sign::counted(directory, device, None).1,
+        kind => DISKS.contains(&kind),
     }
 }
 

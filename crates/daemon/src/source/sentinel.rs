@@ -1,4 +1,4 @@
-//! A directory that is kept open on a file system which counts no failed writebacks, while sources are opened there.
+//! A directory that is kept open on a file system which counts no failed writebacks, while sources are opened or awaited there.
 //!
 //! A `syncfs` through it hears of every failure since it was opened, whoever else has been told. So it covers files
 //! that are opened later. That writes the whole file system out, and so is the last resort.
@@ -14,10 +14,10 @@ use rustix::fs::syncfs;
 use rustix::io::retry_on_intr;
 use tagflow_protocol::Nanos;
 
-use super::pinned::Pinned;
+use super::pinned::{Pinned, may_lack_signs};
 use crate::clock;
 
-/// One stops its file system from being unmounted, so it is closed after so many sweeps with no opening.
+/// One stops its file system from being unmounted, so it is closed after so many sweeps with no use.
 const IDLE_SWEEPS: u32 = 10;
 
 /// By device, each with the sweeps that it has left.
@@ -26,7 +26,8 @@ static POSTED: Mutex<BTreeMap<u64, (Arc<Sentinel>, u32)>> = Mutex::new(BTreeMap:
 static CAN_HEAR: LazyLock<bool> =
     LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(5, 8, 0)));
 
-struct Sentinel {
+/// It stays posted while anyone has it.
+pub(super) struct Sentinel {
     directory: File,
     /// No writeback has failed between these times.
     sound: Mutex<(Nanos, Nanos)>,
@@ -34,34 +35,45 @@ struct Sentinel {
 
 /// Keeps one on this file's file system. It may wait for a disk.
 pub(super) fn post(file: &Pinned) {
-    if renew(file).is_none()
-        && let Some(directory) = open_directory(file)
-    {
-        let sound = Mutex::new((clock::now(), 0));
-        let new = (Arc::new(Sentinel { directory, sound }), IDLE_SWEEPS);
-        POSTED.lock().unwrap().entry(file.device()).or_insert(new);
+    if renew(file.device()).is_none() {
+        post_above(Path::new(&*file.path));
     }
 }
 
-fn renew(file: &Pinned) -> Option<Arc<Sentinel>> {
-    let mut posted = POSTED.lock().unwrap();
-    let (sentinel, sweeps) = posted.get_mut(&file.device())?;
-    *sweeps = IDLE_SWEEPS;
-    Some(sentinel.clone())
+/// The same for a file that need not exist yet, if its file system needs one.
+pub(super) fn post_above(path: &Path) -> Option<Arc<Sentinel>> {
+    let mut options = File::options();
+    options.read(true).custom_flags(libc::O_DIRECTORY);
+    let mut above = path.ancestors().skip(1).filter(|_| *CAN_HEAR);
+    let directory = above.find_map(|it| options.open(it).ok())?;
+    let device = directory.metadata().ok()?.dev();
+    renew(device).or_else(|| {
+        may_lack_signs(&directory, device).then_some(())?;
+        let sound = Mutex::new((clock::now(), 0));
+        let new = (Arc::new(Sentinel { directory, sound }), IDLE_SWEEPS);
+        Some(
+            POSTED
+                .lock()
+                .unwrap()
+                .entry(device)
+                .or_insert(new)
+                .0
+                .clone(),
+        )
+    })
 }
 
-fn open_directory(file: &Pinned) -> Option<File> {
-    let path = Path::new(&*file.path).parent().filter(|_| *CAN_HEAR)?;
-    let mut options = File::options();
-    let directory = options.read(true).custom_flags(libc::O_DIRECTORY);
-    let directory = directory.open(path).ok()?;
-    (directory.metadata().ok()?.dev() == file.device()).then_some(directory)
+fn renew(device: u64) -> Option<Arc<Sentinel>> {
+    let mut posted = POSTED.lock().unwrap();
+    let (sentinel, sweeps) = posted.get_mut(&device)?;
+    *sweeps = IDLE_SWEEPS;
+    Some(sentinel.clone())
 }
 
 /// Whether no writeback on this file's file system has failed between these times. It may wait long for a disk.
 /// `None` while another thread does.
 pub(super) fn vouches(file: &Pinned, from: i64, until: Nanos) -> Option<bool> {
-    let Some(sentinel) = renew(file) else {
+    let Some(sentinel) = renew(file.device()) else {
         return Some(false);
     };
     let sound = &mut *sentinel.sound.try_lock().ok()?;
@@ -77,7 +89,10 @@ pub(super) fn vouches(file: &Pinned, from: i64, until: Nanos) -> Option<bool> {
 /// Closes those that have been idle. Returns whether any others are left.
 pub(super) fn sweep() -> bool {
     let mut posted = POSTED.lock().unwrap();
-    posted.values_mut().for_each(|it| it.1 -= 1);
+    let unheld = posted
+        .values_mut()
+        .filter(|it| Arc::strong_count(&it.0) == 1);
+    unheld.for_each(|it| it.1 -= 1);
     let idle = Vec::from_iter(posted.extract_if(.., |_, it| it.1 == 0));
     let are_left = !posted.is_empty();
     // The last descriptor of a file system that was detached unmounts it.

@@ -168,6 +168,8 @@ pub(super) fn is_inline(file: &File) -> bool {
 pub(super) enum Written {
     /// It has no block yet, and awaits one for its last byte.
     Nothing,
+    /// It has blocks, and no write has reached any.
+    Reserved,
     Part,
     All,
 }
@@ -181,6 +183,10 @@ impl Written {
             && !any_extent(file, 0..length, |flags, _| flags & DELAYED == 0)
         {
             Self::Nothing
+        } else if !any_extent(file, 0..length, |flags, _| {
+            flags & (DELAYED | UNWRITTEN) == 0
+        }) {
+            Self::Reserved
         } else {
             Self::Part
         }

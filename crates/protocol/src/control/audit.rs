@@ -16,6 +16,7 @@ impl Control {
             Some(events) => events,
             None => {
                 self.front.audit()
+                    + self.cx.link().audit()
                     + self.audit_stewards()
                     + self.keeper.audit()
                     + self.members.audit()

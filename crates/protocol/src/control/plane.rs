@@ -257,9 +257,10 @@ impl Plane {
         self.control.cx.bareness_advice()
     }
 
-    /// Whether it booted from [copies](crate::io::Boot::is_copy), and nobody has vouched for it yet.
+    /// Whether it booted from [copies](crate::io::Boot::is_copy), and must again if it stops now: nobody has vouched
+    /// for it, or the records that say what it has lost have yet to be synced.
     pub fn is_copy(&self) -> bool {
-        self.control.cx.is_copy
+        self.control.keeper.needs_copy_mark()
     }
 
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
@@ -313,6 +314,10 @@ impl Plane {
         self.control.set_draining(draining);
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.control.cx.is_draining()
+    }
+
     /// Has the stewards of complete coflows move this host's saved flows to others. The host must be draining.
     /// This too survives a restart. The host can leave once `coflows_unmoved` is 0.
     pub fn set_moving(&mut self, now: Nanos, is_moving: bool) {
@@ -321,6 +326,11 @@ impl Plane {
 
     pub fn stats(&self) -> control::Stats {
         self.control.stats()
+    }
+
+    /// For checkers: where this host's steward has the coflow's flows, if its chosen log has more entries than were `seen`.
+    pub fn chosen_routes(&self, id: CoflowId, seen: u32) -> Option<control::Routes> {
+        self.control.stewards.get(&id)?.chosen_routes(seen)
     }
 
     /// The ID of a coflow that this host sends or receives for.
@@ -333,10 +343,27 @@ impl Plane {
         self.control.tenant_of(ticket)
     }
 
+    /// The tenant that the transport knows by this hash.
+    pub fn tenant_named(&self, hash: u32) -> Option<&str> {
+        self.control.tenant_named(hash)
+    }
+
+    /// Stewards act on their messages only here, so give it all the input that is at hand first.
     pub fn handle_timeout(&mut self, now: Nanos) {
-        if self.next_deadline().is_some_and(|at| at <= now) {
+        self.advance_stewards(now);
+        if self.next_timer().is_some_and(|at| at <= now) {
             self.control(now, Control::handle_timeout);
+            self.advance_stewards(now);
         }
+    }
+
+    pub(crate) fn advance_stewards(&mut self, now: Nanos) {
+        self.control.at(now).advance_stewards(&mut self.port);
+    }
+
+    #[inline]
+    pub(crate) fn has_stirred_stewards(&self) -> bool {
+        !self.control.stirred.is_empty()
     }
 
     /// Perform a discard only once the commands that came with it have been exchanged.
@@ -360,6 +387,11 @@ impl Plane {
     /// When to call [`Plane::handle_timeout`].
     #[inline]
     pub fn next_deadline(&self) -> Option<Nanos> {
+        (self.has_stirred_stewards().then(|| self.now())).or(self.next_timer())
+    }
+
+    #[inline]
+    pub(crate) fn next_timer(&self) -> Option<Nanos> {
         self.control.next_deadline()
     }
 

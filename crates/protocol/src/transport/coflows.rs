@@ -51,10 +51,14 @@ pub(super) struct Coflow {
     /// they may add up to.
     pub offered_bytes: u64,
     pub allowance: u64,
+    /// The declared bytes that it brings over the downlink, unless some batch declares none.
+    share: Option<u64>,
     /// How `offered_bytes` has changed since the port last looked.
     pub offered: Sparse<Vec<Offered>>,
     /// Flows that were offered past the allowance, and get no credit until it grows.
     pub held: Sparse<Vec<Handle>>,
+    /// In order, the batches whose flows are held even within it.
+    pub deferred: Sparse<Vec<u32>>,
 }
 
 impl Coflow {
@@ -81,6 +85,8 @@ pub(super) struct Coflows {
     slots: FxHashMap<Ticket, Slot>,
     pub uplink: Queue,
     pub downlink: Queue,
+    /// By tenant, the flow bytes that have crossed the uplink and the downlink for the first time.
+    pub by_tenant: FxHashMap<u32, [u64; 2]>,
     rushes: Rushes,
     due: Due,
     delayed: VecDeque<(Nanos, Ticket, HostId, Side, Report)>,
@@ -95,6 +101,7 @@ impl Coflows {
             slots: FxHashMap::default(),
             uplink: Queue::new(&config),
             downlink: Queue::new(&config),
+            by_tenant: FxHashMap::default(),
             rushes: Rushes::default(),
             due: Due::default(),
             delayed: VecDeque::new(),
@@ -143,10 +150,14 @@ impl Coflows {
             saved_bytes: 0,
             offered_bytes: 0,
             allowance: u64::MAX,
+            share: Some(0),
             offered: Sparse::default(),
             held: Sparse::default(),
+            deferred: Sparse::default(),
         });
         self.slots.insert(profile.ticket, slot);
+        // A counter that begins at zero shows its first bytes as a rate.
+        self.by_tenant.entry(profile.tenant).or_default();
         if rush::is_worthwhile(&self.config, &profile) {
             (self.rushes).begin(now, &self.config, rank.class.priority);
         }
@@ -198,6 +209,10 @@ impl Coflows {
     pub fn served(&mut self, now: Nanos, side: Side, slot: Slot, peer: HostId, bytes: u64) {
         self.queue_mut(side).served(now, slot, bytes);
         let Coflow { progress, rank, .. } = &self.all[slot];
+        if peer != self.host {
+            let counts = self.by_tenant.entry(progress.profile().tenant).or_default();
+            counts[usize::from(side == Side::Receives)] += bytes;
+        }
         if peer != self.host && rush::is_worthwhile(&self.config, progress.profile()) {
             let (priority, left) = (rank.class.priority, self.queue(side).bytes_left(slot));
             (self.rushes).carried(now, &self.config, priority, bytes, left);
@@ -287,6 +302,18 @@ impl Coflows {
         let extent = progress.view().extent(progress.profile());
         self.config.policy == Policy::FifoTiers
             && extent.bytes() < SHORT_QUANTA * self.config.quantum()
+    }
+
+    pub fn add_share(&mut self, slot: Slot, bytes: Option<u64>) {
+        let share = &mut self.all[slot].share;
+        *share = share.zip(bytes).map(|(a, b)| a.saturating_add(b));
+    }
+
+    /// Whether all that it has declared and offered for the downlink fits one quantum.
+    pub fn is_slight(&self, slot: Slot) -> bool {
+        let coflow = &self.all[slot];
+        let fits = |share: u64| share.max(coflow.offered_bytes) <= self.config.quantum();
+        self.config.policy == Policy::FifoTiers && coflow.share.is_some_and(fits)
     }
 
     /// How a coflow makes way for one that is rushed, if it does.

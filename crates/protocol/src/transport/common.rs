@@ -1,13 +1,12 @@
 //! What the sending and receiving sides both use.
 
-use std::collections::VecDeque;
-
 use super::budget::Budget;
 use super::coflows::Coflows;
 use super::config::Config;
+use super::events::Events;
 use super::paths::Paths;
 use super::rack::Rack;
-use super::types::{Counters, Event};
+use super::types::Counters;
 use super::wire::Outbox;
 use crate::{HostId, Nanos};
 
@@ -23,7 +22,7 @@ pub(super) struct Common {
     /// See [`Transport::set_backlog`](super::Transport::set_backlog).
     pub has_backlog: bool,
     pub outbox: Outbox,
-    pub events: VecDeque<Event>,
+    pub events: Events,
     pub counters: Counters,
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::bundle::{self, Row};
+use super::bundle::{Lineup, Row};
 use super::types::Outgoing;
 use super::wire::{DataHeader, FIELD_MASK};
 use crate::{Checksums, Digest, FlowKey, FlowMeta, HostId, Stamp};
@@ -38,7 +38,10 @@ impl Burst {
 #[derive(Clone, Debug)]
 pub enum Cargo {
     Flow(SourceRef),
-    Bundle { token: u64, flows: Arc<[Outgoing]> },
+    Bundle {
+        token: u64,
+        flows: Arc<Lineup<Outgoing>>,
+    },
 }
 
 impl Cargo {
@@ -60,13 +63,14 @@ impl Cargo {
 
     /// Where these of its bytes are, in order.
     pub fn parts(&self, bytes: Range<u64>) -> impl Iterator<Item = (SourceRef, Range<u64>)> {
-        let (lone, flows) = match self {
-            Self::Flow(source) => (Some((*source, bytes.clone())), &[][..]),
-            Self::Bundle { flows, .. } => (None, &flows[..]),
+        let (lone, cuts) = match self {
+            Self::Flow(source) => (Some((*source, bytes)), None),
+            Self::Bundle { flows, .. } => {
+                let part = |(number, bytes): (usize, _)| (flows[number].source, bytes);
+                (None, Some(flows.cut(bytes).map(part)))
+            }
         };
-        let cuts = bundle::cut(flows.iter().map(|flow| flow.meta.length), bytes);
-        lone.into_iter()
-            .chain(cuts.map(|(number, bytes)| (flows[number].source, bytes)))
+        lone.into_iter().chain(cuts.into_iter().flatten())
     }
 }
 
@@ -137,6 +141,10 @@ impl Piece {
         }
     }
 
+    pub fn is_bundled(&self) -> bool {
+        self.row().is_some()
+    }
+
     /// If it came in a bundle, that one's handle and the number of its flow.
     pub(super) fn row(&self) -> Option<(u64, usize)> {
         let number = (self.handle / (FIELD_MASK + 1)).checked_sub(1)?;
@@ -151,7 +159,7 @@ pub struct Fresh {
     pub(super) skip: u32,
     /// Of the flow, or of the bundle as if that were one.
     pub(super) piece: Piece,
-    pub(super) bundle: Option<Arc<[Row]>>,
+    pub(super) bundle: Option<Arc<Lineup<Row>>>,
 }
 
 impl Fresh {
@@ -166,13 +174,14 @@ impl Fresh {
     pub fn pieces(&self) -> impl Iterator<Item = (u32, Piece)> {
         let (whole, mut skip) = (self.piece, self.skip);
         let lone = self.bundle.is_none().then_some((skip, whole));
-        let rows = self.bundle.as_deref().unwrap_or_default();
-        let cuts = bundle::cut(rows.iter().map(|row| row.meta.length), whole.range());
-        lone.into_iter().chain(cuts.map(move |(number, bytes)| {
-            let piece = whole.of_row(number, rows[number], bytes);
-            skip += piece.length;
-            (skip - piece.length, piece)
-        }))
+        let cuts = self.bundle.as_deref().map(|rows| {
+            rows.cut(whole.range()).map(move |(number, bytes)| {
+                let piece = whole.of_row(number, rows[number], bytes);
+                skip += piece.length;
+                (skip - piece.length, piece)
+            })
+        });
+        lone.into_iter().chain(cuts.into_iter().flatten())
     }
 }
 

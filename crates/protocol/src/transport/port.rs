@@ -37,6 +37,7 @@ enum Command {
     Abandon(FlowKey),
     Keep(FlowKey, Box<FlowCopy>),
     Allow(Ticket, u64),
+    Defer(Ticket, Vec<u32>),
     /// Says whether a [`Notice::Closed`] is to follow.
     Close(Ticket, bool),
     StrainedTimeout(Nanos),
@@ -64,9 +65,10 @@ impl Command {
     fn ticket(&self) -> Option<Ticket> {
         match *self {
             Self::Open(ref profile) => Some(profile.ticket),
-            Self::Extend(ticket, _) | Self::Allow(ticket, _) | Self::Close(ticket, _) => {
-                Some(ticket)
-            }
+            Self::Extend(ticket, _)
+            | Self::Allow(ticket, _)
+            | Self::Defer(ticket, _)
+            | Self::Close(ticket, _) => Some(ticket),
             Self::Restore(StoredFlow { key, .. })
             | Self::Send(Outgoing { key, .. })
             | Self::Cancel(key)
@@ -122,6 +124,8 @@ pub enum Question {
     Check,
     /// The same, for saved flows that go to another holder.
     Supply,
+    /// To count what holds it up.
+    Sample,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -238,18 +242,17 @@ impl Port {
     /// The same for a flow whose source may be all on one local `disk`. A flow changes its length or
     /// its receiver only after it has been cancelled.
     pub fn send_from(&mut self, flow: Outgoing, disk: Option<u64>) {
-        *self
-            .outdated
-            .entry(Subject::Outgoing(flow.key))
-            .or_default() += 1;
+        let subject = Subject::Outgoing(flow.key);
+        let commands = self.outdated.entry(subject).or_default();
+        *commands += 1;
         if flow.meta.length > bundle::MOST_FLOW_BYTES {
             return self.sends.push_back(Command::Send(flow));
         }
         let company = disk.map_or(Company::Source(flow.source.token), Company::Disk);
         let lot = (flow.key.ticket, flow.key.flow.batch, flow.to, company);
         let flows = self.gathered.entry(lot).or_default();
-        if flows.len() == bundle::MOST_FLOWS || flows.iter().any(|it| it.key.flow == flow.key.flow)
-        {
+        let is_repeat = *commands > 1 && flows.iter().any(|it| it.key.flow == flow.key.flow);
+        if flows.len() == bundle::MOST_FLOWS || is_repeat {
             let full = std::mem::replace(flows, Vec::with_capacity(flows.len()));
             self.sends.push_back(Command::SendTogether(full));
         }
@@ -287,6 +290,11 @@ impl Port {
         // Each saved flow brings one, and only the last counts.
         (self.commands).pop_back_if(|last| matches!(last, Command::Allow(t, _) if *t == ticket));
         self.command(Command::Allow(ticket, bytes));
+    }
+
+    /// Holds back the new flows of these batches, which are in order, whatever the allowance. An [allowance](Self::allow) must follow.
+    pub fn defer(&mut self, ticket: Ticket, batches: Vec<u32>) {
+        self.command(Command::Defer(ticket, batches));
     }
 
     pub fn close(&mut self, ticket: Ticket) {
@@ -558,6 +566,7 @@ impl Port {
                 self.recount(net, key.ticket);
             }
             Command::Allow(ticket, bytes) => net.allow(ticket, bytes),
+            Command::Defer(ticket, batches) => net.defer(ticket, batches),
             Command::Close(ticket, counted) => {
                 if counted && net.common.coflows.slot(ticket).is_some() {
                     (self.notices).push_back(Notice::Closed(ticket, net.saved(ticket).1));

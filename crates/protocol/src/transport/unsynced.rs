@@ -2,10 +2,13 @@
 //!
 //! Bytes that wait at their senders can still be passed by any coflow, and leave those senders'
 //! links to others. So the limit is only what keeps the disks busy, at the rate that they have
-//! shown. The constants are from `journal/disk-credit.md`.
+//! shown. They write in rank order, so a coflow's credit does not wait for the bytes of worse ones. The constants
+//! are from `journal/disk-credit.md`.
+
+use rustc_hash::FxHashMap;
 
 use super::config::Config;
-use crate::{MILLISECOND, Nanos, SECOND};
+use crate::{MILLISECOND, Nanos, SECOND, Ticket};
 
 /// Unsynced bytes may stand for this many of the disks' pauses, to ride out a slow sync.
 const PAUSES: f64 = 3.0;
@@ -25,6 +28,8 @@ const MOST_BUFFER_BYTES: u64 = 24 << 20;
 
 pub(super) struct Unsynced {
     pub bytes: u64,
+    /// Those of each coflow that has any, and its latest rank at the disks.
+    of_coflows: FxHashMap<Ticket, (u64, u64)>,
     /// The latest of them, for which the store has not been hurried.
     lingering: u64,
     /// The disks' rate over the link's, up to 1. Only pressed disks can show that it is lower.
@@ -55,6 +60,7 @@ impl Unsynced {
     pub fn new(config: &Config) -> Self {
         Self {
             bytes: 0,
+            of_coflows: FxHashMap::default(),
             lingering: 0,
             share: 1.0,
             is_tried: false,
@@ -77,6 +83,14 @@ impl Unsynced {
         self.least.max((window + buffer.max(window / 2.0)) as u64)
     }
 
+    /// How many more a coflow of this rank may have, since the disks will write its bytes first. That is at most
+    /// the `limit` again, which bounds the memory.
+    pub fn passed_by(&self, (ticket, rank): (Ticket, u64), limit: u64) -> u64 {
+        let worse = (self.of_coflows.iter()).filter(|(other, it)| it.1 > rank && **other != ticket);
+        let bytes: u64 = worse.map(|(_, (bytes, _))| bytes).sum();
+        bytes.min(limit).min(MOST_BUFFER_BYTES)
+    }
+
     /// What the disks can take, up to the link's rate, once they have had work.
     pub fn bytes_per_s(&self) -> Option<u64> {
         let rate = self.share * self.link_bytes_per_nano * SECOND as f64;
@@ -85,7 +99,17 @@ impl Unsynced {
 
     /// Returns whether the store must not let these bytes linger, since credit may soon wait for
     /// them. Those that follow gather again (`journal/slow-links.md`).
-    pub fn add(&mut self, now: Nanos, bytes: u64, window: u64) -> bool {
+    pub fn add(
+        &mut self,
+        now: Nanos,
+        (ticket, rank): (Ticket, u64),
+        bytes: u64,
+        window: u64,
+    ) -> bool {
+        if bytes > 0 {
+            let own = self.of_coflows.entry(ticket).or_default();
+            *own = (own.0 + bytes, rank);
+        }
         if self.bytes == 0 {
             self.busy_since = now;
         }
@@ -106,9 +130,13 @@ impl Unsynced {
         self.limit(window) / PRESSED_SHARE
     }
 
-    pub fn synced(&mut self, now: Nanos, bytes: u64) {
+    pub fn synced(&mut self, now: Nanos, ticket: Ticket, bytes: u64) {
         if bytes == 0 {
             return;
+        }
+        match self.of_coflows.get_mut(&ticket) {
+            Some((own, _)) if *own > bytes => *own -= bytes,
+            _ => _ = self.of_coflows.remove(&ticket),
         }
         let since = |then| now.saturating_sub(then).min(MEMORY);
         let (busy, pause) = (since(self.busy_since), self.pressed_since.map_or(0, since));
@@ -148,13 +176,42 @@ mod tests {
 
     const WINDOW: u64 = 8 << 20;
 
+    const GIANT: (Ticket, u64) = coflow(1, 50);
+
+    const fn coflow(micros: u64, rank: u64) -> (Ticket, u64) {
+        let (host, salt) = (0, 0);
+        (Ticket { micros, host, salt }, rank)
+    }
+
+    #[test]
+    fn a_coflow_passes_the_unsynced_bytes_of_worse_ones_and_never_its_own() {
+        let (mut unsynced, middling) = (fast_link(), coflow(2, 30));
+        unsynced.add(SECOND, GIANT, 700, WINDOW);
+        unsynced.add(SECOND, middling, 200, WINDOW);
+        let askers = [
+            coflow(3, 10),
+            coflow(2, 10),
+            coflow(3, 30),
+            coflow(1, 40),
+            coflow(3, 50),
+        ];
+        assert_eq!(
+            askers.map(|it| unsynced.passed_by(it, 800)),
+            [800, 700, 700, 0, 0]
+        );
+        unsynced.synced(SECOND, GIANT.0, 700);
+        unsynced.synced(SECOND, middling.0, 150);
+        assert_eq!(unsynced.passed_by(askers[0], 800), 50);
+        assert_eq!(unsynced.of_coflows.len(), 1);
+    }
+
     /// Keeps the limit full, on a disk that saves up to `bytes` every `ms`. Returns the limit.
     fn press(unsynced: &mut Unsynced, now: &mut Nanos, bytes: u64, ms: u64, times: u32) -> u64 {
         for _ in 0..times {
             let room = unsynced.limit(WINDOW).saturating_sub(unsynced.bytes);
-            unsynced.add(*now, room, WINDOW);
+            unsynced.add(*now, GIANT, room, WINDOW);
             *now += ms * MILLISECOND;
-            unsynced.synced(*now, bytes.min(unsynced.bytes));
+            unsynced.synced(*now, GIANT.0, bytes.min(unsynced.bytes));
         }
         unsynced.limit(WINDOW)
     }
@@ -183,13 +240,13 @@ mod tests {
     fn a_slow_link_gathers_a_whole_write_before_credit_waits_for_it() {
         let config = Config::new(Policy::FifoTiers, 12_500_000, 8_972);
         let window = 8 * config.quantum();
-        assert!(!Unsynced::new(&config).add(SECOND, 200_000, window));
+        assert!(!Unsynced::new(&config).add(SECOND, GIANT, 200_000, window));
     }
 
     #[test]
     fn bytes_that_follow_a_hurried_write_gather_for_the_next() {
         let (mut unsynced, burst) = (fast_link(), 1 << 20);
-        let hurries = [0; 10].map(|_| u8::from(unsynced.add(SECOND, burst, WINDOW)));
+        let hurries = [0; 10].map(|_| u8::from(unsynced.add(SECOND, GIANT, burst, WINDOW)));
         assert_eq!(hurries, [0, 0, 0, 0, 1, 0, 0, 0, 0, 1]);
     }
 
@@ -198,9 +255,9 @@ mod tests {
         let (mut unsynced, mut now) = (fast_link(), SECOND);
         let before = unsynced.limit(WINDOW);
         for _ in 0..100 {
-            assert!(!unsynced.add(now, 10_000, WINDOW));
+            assert!(!unsynced.add(now, GIANT, 10_000, WINDOW));
             now += 20 * MILLISECOND;
-            unsynced.synced(now, 10_000);
+            unsynced.synced(now, GIANT.0, 10_000);
         }
         assert_eq!(unsynced.limit(WINDOW), before);
     }

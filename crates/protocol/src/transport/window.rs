@@ -4,10 +4,14 @@
 use super::config::{Config, LATE};
 use super::paths::Paths;
 use super::unsynced::Unsynced;
-use crate::Nanos;
+use crate::{Nanos, Ticket};
 
 /// What a coflow may have granted or unsynced, however much is due of better ones.
 const KEPT_QUANTA: u64 = 5;
+
+/// Slight coflows need not wait for the pace, as long as they take one part in so many of the link, and a quantum
+/// at once. Others make up for them afterwards. See `journal/first-bytes.md`.
+const SLIGHT_SHARE: u64 = 8;
 
 pub(super) struct Window {
     /// What outstanding credit counts for. That of senders which lag is kept `apart`, since it stands in
@@ -19,6 +23,8 @@ pub(super) struct Window {
     pub unsynced: Unsynced,
     /// When the link will have carried all that was granted.
     idle_at: Nanos,
+    /// When the bytes of [slight](super::coflows::Coflows::is_slight) coflows will have been paid for.
+    slight_paid_at: Nanos,
 }
 
 impl Window {
@@ -29,6 +35,7 @@ impl Window {
             unread: 0,
             unsynced: Unsynced::new(config),
             idle_at: 0,
+            slight_paid_at: 0,
         }
     }
 
@@ -42,14 +49,23 @@ impl Window {
 
     /// When a flow that holds `own` of the credit and needs `need` more may have its next grant,
     /// unless it has to wait for data.
-    pub fn opens_at(&self, paths: &Paths, own: u64, need: u64) -> Option<Nanos> {
+    pub fn opens_at(&self, paths: &Paths, own: u64, need: u64, skips_pace: bool) -> Option<Nanos> {
         // One sender cannot overflow the link, so a flow that has most of the credit may run further
         // ahead. That covers a late thread here.
         let surplus = paths
             .sizes
             .time_of(own.saturating_sub(self.granted + self.apart - own));
-        let paced = (self.idle_at).saturating_sub(paths.sizes.grant_lead + surplus.min(LATE));
+        let paced = match skips_pace {
+            true => 0,
+            false => (self.idle_at).saturating_sub(paths.sizes.grant_lead + surplus.min(LATE)),
+        };
         Some(paths.opens_at(self.granted + self.unread, need)?.max(paced))
+    }
+
+    /// Whether slight coflows can afford a grant of this `cost` without waiting for the pace.
+    pub fn can_skip_pace(&self, now: Nanos, paths: &Paths, cost: u64) -> bool {
+        let spare = paths.sizes.quantum.saturating_sub(cost);
+        self.slight_paid_at <= now + SLIGHT_SHARE * paths.sizes.time_of(spare)
     }
 
     /// Whether another grant would leave so many bytes of the window unused. One is always allowed.
@@ -73,22 +89,31 @@ impl Window {
     }
 
     /// Counts bytes as unsynced. Returns whether credit may soon wait for them.
-    pub fn store(&mut self, now: Nanos, paths: &Paths, bytes: u64) -> bool {
-        self.unsynced.add(now, bytes, paths.window())
+    pub fn store(&mut self, now: Nanos, paths: &Paths, coflow: (Ticket, u64), bytes: u64) -> bool {
+        self.unsynced.add(now, coflow, bytes, paths.window())
     }
 
     pub fn is_disk_bound(&self, paths: &Paths) -> bool {
-        !self.has_disk_room(paths, 0)
+        self.granted + self.unsynced.bytes >= self.unsynced.limit(paths.window())
     }
 
-    /// For a coflow that may have so much more unsynced than others.
-    pub fn has_disk_room(&self, paths: &Paths, headroom: u64) -> bool {
-        self.granted + self.unsynced.bytes < self.unsynced.limit(paths.window()) + headroom
+    /// For a coflow with this rank at the disks, which may in any case have `headroom` more unsynced than others.
+    pub fn has_disk_room(&self, paths: &Paths, coflow: (Ticket, u64), headroom: u64) -> bool {
+        let (taken, limit) = (
+            self.granted + self.unsynced.bytes,
+            self.unsynced.limit(paths.window()),
+        );
+        taken < limit + headroom || taken < limit + self.unsynced.passed_by(coflow, limit)
     }
 
     /// Sets aside the link's time for a grant.
-    pub fn book(&mut self, now: Nanos, paths: &Paths, bytes: u64) {
-        self.idle_at = self.idle_at.max(now) + paths.sizes.time_of(bytes);
+    pub fn book(&mut self, now: Nanos, paths: &Paths, bytes: u64, is_slight: bool) {
+        let time = paths.sizes.time_of(bytes);
+        self.idle_at = self.idle_at.max(now) + time;
+        if is_slight {
+            let latest = now + SLIGHT_SHARE * paths.sizes.time_of(2 * paths.sizes.quantum);
+            self.slight_paid_at = latest.min(self.slight_paid_at.max(now) + SLIGHT_SHARE * time);
+        }
     }
 
     /// Frees the link's time of credit that was handed back.

@@ -2,12 +2,14 @@
 //! with that assumption's name. No host can tell these cases from sound ones.
 
 use tagflow_protocol::SECOND;
-use tagflow_protocol::request::{Call, Verdict};
+use tagflow_protocol::request::{Call, Code, Verdict};
 
+use crate::behind::declare;
 use crate::behind::verdicts_agree_beside_declared_hosts_that_run;
 use crate::cluster::*;
 use crate::moves::{admit, ask, isolate};
 use crate::proof::complete;
+use crate::restored::issue;
 
 #[test]
 #[should_panic(expected = "assumption A1")]
@@ -102,8 +104,46 @@ fn a_cluster_that_is_founded_again_from_another_list_admits_no_old_id() {
 }
 
 #[test]
-#[should_panic(expected = "assumption A3")]
 fn a_quorum_that_is_declared_destroyed_and_runs_on_gives_no_second_verdict() {
-    let agree = verdicts_agree_beside_declared_hosts_that_run(3, 2);
-    assert!(agree, "assumption A3");
+    for (size, declared) in [(3, 2), (4, 3), (6, 4)] {
+        let agree = verdicts_agree_beside_declared_hosts_that_run(size, declared);
+        assert!(agree, "{declared} of {size}");
+    }
+}
+
+/// Host 0 has given up the others a day ago, and they run on.
+fn split_cluster() -> Cluster {
+    let mut cluster = Cluster::new(3);
+    isolate(&mut cluster, &[1, 2]);
+    cluster.on(0, |host, now| host.handle_restore_accepted(now));
+    assert!(declare(&mut cluster, 0, &[1, 2]));
+    cluster.sleep(25 * 3_600 * SECOND);
+    cluster
+}
+
+#[test]
+fn no_issued_id_is_admitted_on_both_sides_of_a_quorum_that_was_given_up_however_late() {
+    let mut cluster = split_cluster();
+    let ids = [issue(&mut cluster, 0), issue(&mut cluster, 1)];
+    cluster.boot(0);
+    assert_eq!(
+        ask(&mut cluster, 0, &ids, open()),
+        [Ok(None), Err(Code::Conflict)]
+    );
+    assert_eq!(
+        ask(&mut cluster, 1, &ids, open()),
+        [Err(Code::Conflict), Ok(None)]
+    );
+}
+
+#[test]
+#[should_panic(expected = "assumption A3")]
+fn nor_is_a_clients_own_id() {
+    let mut cluster = split_cluster();
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    assert!(
+        ask(&mut cluster, 1, &[id], open())[0].is_err(),
+        "assumption A3"
+    );
 }

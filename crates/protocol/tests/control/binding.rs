@@ -619,12 +619,12 @@ fn make_older(cluster: &mut Cluster) {
         .flat_map(|it| it.records.values_mut());
     let mut count = 0;
     for value in values {
-        // No task, a date, and then `is_binding`.
+        // No task, an unused tag, `is_binding`, and then a date.
         if let Some(at) = value
-            .windows(7)
-            .position(|it| matches!(it, [0xf6, 0x1a, .., 0xf5]))
+            .windows(5)
+            .position(|it| it == [0xf6, 0xf6, 0xf5, 0x82, 0x1a])
         {
-            (value[at + 6], count) = (0xf6, count + 1);
+            (value[at + 2], count) = (0xf6, count + 1);
         }
     }
     assert!(count >= 3, "a quorum has the batch");
@@ -645,7 +645,7 @@ fn an_older_releases_source_is_sent_only_against_a_sum() {
 }
 
 #[test]
-fn a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent() {
+fn a_log_that_may_have_lost_sums_has_no_unread_source_sent() {
     for (batch, is_bound) in [
         (shuffle(&[1], &[2]), false),
         (shuffle(&[1], &[2]), true),
@@ -657,13 +657,12 @@ fn a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent() {
         cluster.on(0, |host, now| host.handle_restore_accepted(now));
         cluster.sleep(30 * SECOND);
         assert_eq!(cluster.refusal(0, id, Call::Seal).code, Code::Conflict);
-        assert_eq!(cluster.stored_bytes(2) > 0, is_bound);
+        assert_eq!(cluster.stored_bytes(2), 0);
     }
 }
 
 /// The call is 4 s old, and every clock is put back by 3.5 s.
 #[test]
-#[should_panic(expected = "a known issue")]
 fn clocks_that_all_go_back_over_a_restart_excuse_no_doubt() {
     let (mut cluster, id) = prepare(Kind::Add);
     cluster.kill(1);
@@ -676,7 +675,7 @@ fn clocks_that_all_go_back_over_a_restart_excuse_no_doubt() {
         .clock_jumps
         .extend((0..8).map(|host| (host, -3_500 * MILLISECOND as i64)));
     (0..8).for_each(|host| cluster.boot(host));
-    assert!(seal(&mut cluster, id).is_err(), "a known issue");
+    assert_eq!(seal(&mut cluster, id), Err(Code::SourceMissing));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Verdict};
-use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND, io};
 
 use crate::cluster::*;
 
@@ -30,12 +30,16 @@ fn held_coflows_cost_probes_for_each_peer_and_little_else() {
         }
         cluster.sleep(2 * SECOND);
         let before = cluster.total(|stats| stats.bytes_sent);
+        cluster.hints.clear();
         cluster.sleep(240 * SECOND);
-        (cluster.total(|stats| stats.bytes_sent) - before) / 240
+        let hints = cluster.hints.iter().map(|it| it.len() + io::ENVELOPE_BYTES);
+        let all = cluster.total(|stats| stats.bytes_sent) - before;
+        (all / 240, (all - hints.sum::<usize>() as u64) / 240)
     };
-    let (few, many) = (traffic(1), traffic(1_001));
+    let ((rest, _), (few, few_but_hints), (many, _)) = (traffic(0), traffic(1), traffic(1_001));
+    assert!(rest < 6 * 200, "{rest} bytes a second at rest");
     assert!(
-        few < 1_000 && many - few < 10 * 1_000,
+        few - rest < 1_000 && few_but_hints < 1_000 && many - few < 10 * 1_000,
         "{few} and {many} bytes a second"
     );
 }
@@ -74,7 +78,8 @@ fn a_short_stage_whose_client_waits_takes_one_write_and_no_other_call_waits_for_
         assert!(cluster.ok(0, id, Call::Wait).verdict.is_some());
         cluster.hosts[&0].stats().bytes_sent
     };
-    assert!(sent(1_000) + 5 * 100 < sent(0));
+    let (waiting, returning) = (sent(1_000), sent(0));
+    assert!(waiting + 5 * 100 < returning, "{waiting} and {returning}");
 
     let mut cluster = Cluster::new(20);
     let (id, _) = start(&mut cluster, 1_000, true);
@@ -108,6 +113,37 @@ fn only_the_verdict_of_a_short_stage_takes_a_sync_at_every_keeper() {
 }
 
 #[test]
+fn a_short_stage_takes_no_datagram_that_only_acknowledges() {
+    let mut cluster = Cluster::new(6);
+    short_stage(&mut cluster);
+    cluster.sleep(10 * MILLISECOND);
+    let before = cluster.datagrams.len();
+    short_stage(&mut cluster);
+    cluster.sleep(10 * MILLISECOND);
+    let count = cluster.datagrams.len() - before;
+    // One keeper is asked for nothing but its promise. Those that were spared promise late.
+    let (shares, promise, reports) = (2, 1 + 3 + 2, 1 + 2);
+    let (verdict, release) = (5 + 5 + 1, 3 + 3 + 5);
+    assert_eq!(count, shares + promise + reports + verdict + release);
+}
+
+#[test]
+fn a_late_vote_on_a_verdict_brings_no_more_keepers_into_its_release() {
+    for slow in 1..6 {
+        let mut cluster = Cluster::new(6);
+        short_stage(&mut cluster);
+        cluster.sleep(SECOND);
+        cluster.record_times.insert(slow, SYNC + HOP / 2);
+        let id = cluster.submit(0, shuffle(&[1], &[2]));
+        cluster.ok(0, id, Call::Wait);
+        let before = cluster.awaited_syncs.len();
+        cluster.ok(0, id, Call::Release);
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.awaited_syncs.len() - before, 4, "{slow}");
+    }
+}
+
+#[test]
 fn a_keeper_that_has_just_died_costs_a_short_stage_a_few_milliseconds_and_later_ones_nothing() {
     for dead in [[3, 4], [3, 5], [4, 5]] {
         let mut cluster = Cluster::new(6);
@@ -132,4 +168,53 @@ fn a_read_just_after_the_verdict_asks_no_other_host() {
     cluster.sleep(HOP);
     let read = cluster.start(2, id, locate(0, 0));
     assert!(cluster.take_reply(read).is_some());
+}
+
+#[test]
+fn the_sums_of_a_batchs_senders_share_one_write() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    cluster.queued.insert("data-2".into(), SYNC / 2);
+    cluster.sleep(SECOND);
+    let (before, batch) = (cluster.awaited_syncs.len(), shuffle(&[1, 2], &[3]));
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND / 10);
+    assert_eq!(cluster.awaited_syncs.len() - before, 6 + 6);
+}
+
+#[test]
+fn a_seal_whose_client_waits_shares_the_write_of_a_verdict_that_comes_soon() {
+    for (saved_after, writes) in [(10 * MILLISECOND, 1), (100 * MILLISECOND, 2)] {
+        let mut cluster = Cluster::new(6);
+        let (id, batch) = (cluster.id(), shuffle(&[1], &[2]));
+        cluster.ok(0, id, open());
+        (cluster.paces).insert(2, (FLOW_BYTES * SECOND / saved_after, 0));
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.sleep(SYNC);
+        let (before, first, wait_ms) = (cluster.awaited_syncs.len(), Call::Seal.into(), 10_000);
+        let status = cluster.ok(0, id, Call::ThenWait { first, wait_ms });
+        assert_eq!(status.verdict, Some(Verdict::Complete));
+        cluster.sleep(SYNC);
+        assert_eq!(cluster.awaited_syncs.len() - before, 6 * writes);
+    }
+}
+
+#[test]
+fn word_of_an_issue_rides_on_the_submission_that_follows_it() {
+    let [own, issued] = [false, true].map(|is_issued| {
+        let mut cluster = Cluster::new(6);
+        short_stage(&mut cluster);
+        cluster.sleep(SECOND / 10);
+        let before = cluster.datagrams.len();
+        let id = match is_issued {
+            true => crate::restored::issue(&mut cluster, 0),
+            false => cluster.id(),
+        };
+        cluster.sleep(2 * HOP);
+        cluster.ok(0, id, open());
+        cluster.sleep(SECOND / 10);
+        cluster.datagrams.len() - before
+    });
+    assert_eq!(issued, own);
 }

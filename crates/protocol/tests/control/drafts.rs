@@ -6,6 +6,7 @@ use tagflow_protocol::{CoflowId, SECOND};
 
 use crate::cluster::*;
 use crate::proof::brisk;
+use crate::reroutes::{completes, cut_off, flows_received};
 
 #[derive(Clone, Copy, Debug)]
 enum Receiver {
@@ -133,4 +134,21 @@ fn a_draft_goes_though_its_client_never_comes_back() {
     let (mut cluster, _) = interrupted(Receiver::Runs);
     cluster.sleep(2 * cluster.limits.lease);
     assert_eq!(cluster.stored_bytes(1), 0, "a known issue");
+}
+
+/// A steward that makes thousands of sessions at once seems silent to the first members that it reached.
+#[test]
+fn a_draft_outlasts_seconds_of_its_stewards_silence_and_no_flow_moves_twice() {
+    for hosts in [6, 20] {
+        let mut cluster = Cluster::with_all_groups(hosts);
+        let id = cluster.id();
+        let request = cluster.start(0, id, whole(shuffle(&[1, 2], &[3, 4])));
+        cluster.sleep(HOP);
+        cut_off(&mut cluster, 0);
+        cluster.sleep(10 * SECOND);
+        cluster.network.cuts.clear();
+        assert!(matches!(cluster.finish(request), Response::Status(_)));
+        completes(&mut cluster, id);
+        assert_eq!([3, 4].map(|host| flows_received(&cluster, host)), [2, 2]);
+    }
 }

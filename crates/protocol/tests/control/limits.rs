@@ -168,8 +168,11 @@ fn a_vanished_client_leaves_nothing_and_its_id_expires() {
     );
     // Nothing is left but each host's beats to its four neighbours: two messages and their acknowledgements.
     cluster.datagrams.clear();
+    cluster.hints.clear();
     cluster.sleep(cluster.limits.evict_after);
     assert!(cluster.datagrams.len() <= cluster.hosts.len() * 4 * 10 * 4);
+    // And its question to the next on the ring, once a second.
+    assert!(cluster.hints.len() <= cluster.hosts.len() * 2 * 310);
     // The low-water mark and a tombstone stay.
     assert!(
         cluster
@@ -282,7 +285,7 @@ fn an_extent_counts_for_more_than_its_name() {
         };
         let mut batch = expanding(0);
         batch.groups[0].senders[0].source = Source::Extents {
-            extents: vec![extent; count],
+            extents: vec![extent; count].into(),
             crc32c: None,
         };
         batch

@@ -30,6 +30,8 @@ enum Reader {
 enum Upset {
     Nothing,
     StewardRestarts,
+    /// All hosts but the reader's restart with a shorter eviction time, before the cut.
+    OthersEvictSooner,
     /// The cut ends with that, and the client goes.
     ReadersHostRestarts,
 }
@@ -69,6 +71,13 @@ fn begin_cut(cluster: &mut Cluster, id: CoflowId, reader: Reader) -> HostId {
 fn play(case: Case) {
     let (mut cluster, id) = complete_under(case.lease, case.hosts, STEWARD, &[2, WITNESS]);
     cluster.sleep(SECOND);
+    if case.upset == Upset::OthersEvictSooner {
+        cluster.limits.evict_after = EVICTION / 10;
+        for host in (0..case.hosts).filter(|&it| it != 2) {
+            cluster.boot(host);
+            cluster.sleep(SECOND);
+        }
+    }
     let host = begin_cut(&mut cluster, id, case.reader);
     let (began, permit) = (cluster.now, EVICTION.max(case.lease));
     let upset_at = began + permit - 30 * SECOND;
@@ -84,7 +93,7 @@ fn play(case: Case) {
         }
         if (cluster.now..cluster.now + STEP).contains(&upset_at) {
             match case.upset {
-                Upset::Nothing => {}
+                Upset::Nothing | Upset::OthersEvictSooner => {}
                 Upset::StewardRestarts => cluster.boot(STEWARD),
                 Upset::ReadersHostRestarts => {
                     cluster.boot(host);
@@ -137,6 +146,16 @@ const UPSETS: [Upset; 3] = [
 #[test]
 fn a_short_lease_follows_each_read_that_a_cut_off_holder_answers() {
     search(8, 40 * SECOND, &UPSETS);
+}
+
+#[test]
+fn a_lease_follows_each_read_at_a_holder_with_a_longer_eviction_time_than_its_steward() {
+    play(Case {
+        hosts: 8,
+        lease: 40 * SECOND,
+        reader: Reader::Receiver,
+        upset: Upset::OthersEvictSooner,
+    });
 }
 
 #[test]

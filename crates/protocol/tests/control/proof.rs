@@ -31,12 +31,19 @@ pub fn forgetful(hosts: HostId) -> Cluster {
     Cluster::with(hosts, limits)
 }
 
+/// Releases so many unused IDs with this lead. Counts those that were refused for it, and so left no tombstone.
+pub fn release_unused(cluster: &mut Cluster, count: usize, ahead_ms: i64) -> usize {
+    let is_refused = |_: &usize| {
+        let id = crate::overload::dated(cluster, ahead_ms);
+        let answer = cluster.call(0, id, Call::Release);
+        matches!(answer, Response::Error(error) if error.code == Code::BadManifest)
+    };
+    (0..count).filter(is_refused).count()
+}
+
 /// Releases so many unused IDs with this lead, and lets them expire.
 pub fn bury(cluster: &mut Cluster, count: usize, ahead_ms: i64) {
-    for _ in 0..count {
-        let id = crate::overload::dated(cluster, ahead_ms);
-        cluster.call(0, id, Call::Release);
-    }
+    assert_eq!(release_unused(cluster, count, ahead_ms), 0);
     cluster.sleep(2 * RETENTION);
 }
 

@@ -6,20 +6,20 @@ use tagflow_protocol::{CoflowId, MILLISECOND, SECOND};
 use crate::cluster::*;
 use crate::membership::change_list;
 use crate::overload::{HOUR_MS, dated};
-use crate::proof::{RETENTION, TOMBSTONES, brisk, bury, complete, drop_tombstones, forgetful};
+use crate::proof::{
+    RETENTION, TOMBSTONES, brisk, bury, complete, drop_tombstones, forgetful, release_unused,
+};
 
 #[track_caller]
 fn assert_disputed(cluster: &mut Cluster, id: CoflowId) {
     // Operators hear of it though nobody calls, and the keepers stay calm.
     cluster.disputed.clear();
     cluster.datagrams.clear();
+    cluster.hints.clear();
     cluster.sleep(60 * SECOND);
     assert_eq!(cluster.disputed, [id].into());
-    assert!(
-        cluster.datagrams.len() < 10_000,
-        "{}",
-        cluster.datagrams.len()
-    );
+    let sent = cluster.datagrams.len() + cluster.hints.len();
+    assert!(sent < 10_000, "{sent}");
     for call in [Call::Status, Call::Cancel, locate(0, 0), open()] {
         let error = cluster.refusal(1, id, call);
         assert_eq!(error.code, Code::Unavailable);
@@ -226,10 +226,18 @@ fn an_expired_id_is_not_admitted_again_whatever_its_date_or_the_clocks() {
     }
 }
 
-#[test]
-fn an_id_that_fast_clocks_admitted_leaves_a_tombstone_however_many_are_ahead() {
+/// Releases so many IDs from a year ahead, and then one that fast clocks admitted. Gives the refusal of that one at its date.
+fn reuse_beside_ids_from_the_future(count: usize, meanwhile: fn(&mut Cluster)) -> Code {
     let mut cluster = forgetful(3);
-    bury(&mut cluster, TOMBSTONES, 9_000 * HOUR_MS);
+    // Only clocks that are as wild take these.
+    let wild_ms = 9_000 * HOUR_MS;
+    cluster.clock_jumps = (0..3)
+        .map(|it| (it, wild_ms * MILLISECOND as i64))
+        .collect();
+    assert_eq!(release_unused(&mut cluster, count, wild_ms), 0);
+    cluster.clock_jumps.clear();
+    (0..3).for_each(|host| cluster.boot(host));
+    cluster.sleep(2 * RETENTION);
     let fast = || (0..3).map(|host| (host, 48 * HOUR_MS * MILLISECOND as i64));
     let (id, made) = (dated(&mut cluster, 48 * HOUR_MS), cluster.now);
     cluster.clock_jumps = fast().collect();
@@ -239,10 +247,27 @@ fn an_id_that_fast_clocks_admitted_leaves_a_tombstone_however_many_are_ahead() {
     cluster.ok(0, id, Call::Release);
     bury(&mut cluster, 9, 0);
     drop_tombstones(&mut cluster);
-    complete(&mut cluster, 1);
+    meanwhile(&mut cluster);
     let back = made as i64 - cluster.now as i64;
     cluster.clock_jumps = fast().map(|(host, lead)| (host, lead + back)).collect();
-    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+    cluster.refusal(0, id, open()).code
+}
+
+#[test]
+fn an_id_that_fast_clocks_admitted_leaves_a_tombstone_though_the_room_ahead_is_full() {
+    let code = reuse_beside_ids_from_the_future(TOMBSTONES / 2, |it| drop(complete(it, 1)));
+    assert_eq!(code, Code::Expired);
+}
+
+/// The mark then shuts out clients' own IDs, and not issued ones.
+#[test]
+fn an_id_that_fast_clocks_admitted_is_refused_though_every_tombstone_is_ahead() {
+    let code = reuse_beside_ids_from_the_future(TOMBSTONES, |cluster| {
+        let id = crate::restored::issue(cluster, 0);
+        cluster.sleep(HOP);
+        cluster.ok(0, id, open());
+    });
+    assert_eq!(code, Code::Expired);
 }
 
 #[test]
@@ -289,7 +314,9 @@ fn neither_a_slow_keeper_nor_a_wild_client_makes_records_pile_up() {
         let mut cluster = forgetful(3);
         cluster.clock_jumps.insert(2, -slow_ms * MILLISECOND as i64);
         for _ in 0..3 {
-            bury(&mut cluster, TOMBSTONES, ahead_ms);
+            let refused = release_unused(&mut cluster, TOMBSTONES, ahead_ms);
+            assert_eq!(refused, if ahead_ms > 0 { TOMBSTONES } else { 0 });
+            cluster.sleep(2 * RETENTION);
             assert_eq!(cluster.total(|stats| stats.coflows_kept), 0);
         }
         complete(&mut cluster, 1);
@@ -397,6 +424,21 @@ fn a_new_id_is_not_called_expired_after_many_releases_under_fast_clocks() {
 }
 
 #[test]
+fn an_issued_id_is_then_admitted_though_its_submission_overtakes_the_issuers_word() {
+    let mut cluster = forgetful(3);
+    cluster.clock_jumps = (0..3).map(|host| (host, 8 * HOUR_MS * 1_000_000)).collect();
+    bury(&mut cluster, 2 * TOMBSTONES, 8 * HOUR_MS);
+    cluster.clock_jumps.clear();
+    cluster.network.cuts.extend([(0, 1), (0, 2)]);
+    let issued = crate::restored::issue(&mut cluster, 0);
+    let submission = cluster.start(1, issued, open());
+    cluster.sleep(20 * MILLISECOND);
+    cluster.network.cuts.clear();
+    let answer = cluster.finish(submission);
+    assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+}
+
+#[test]
 fn clocks_that_go_back_revive_no_id_whose_only_trace_is_a_mark() {
     let mut cluster = forgetful(3);
     cluster.limits.max_tombstones = 1;
@@ -422,4 +464,23 @@ fn clocks_that_go_back_revive_no_id_whose_only_trace_is_a_mates_mark() {
     cluster.sleep(SECOND);
     cluster.kill(1);
     assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
+}
+
+/// Its backup has dropped the tombstones of other groups, and is from before it voted in theirs.
+#[test]
+fn a_restored_newcomer_and_a_power_cut_leave_no_old_coflow_disputed() {
+    let mut cluster = forgetful(5);
+    let ids = complete(&mut cluster, 16);
+    drop_tombstones(&mut cluster);
+    let backup = cluster.disks[&2].clone();
+    change_list(&mut cluster, 0..4);
+    cluster.sleep(10 * SECOND);
+    (0..4).for_each(|host| cluster.kill(host));
+    cluster.disks.insert(2, backup);
+    cluster.copies.push(2);
+    (0..4).for_each(|host| cluster.boot(host));
+    cluster.sleep(30 * SECOND);
+    for id in ids {
+        assert!(cluster.ok(0, id, Call::Status).verdict.is_some());
+    }
 }

@@ -70,6 +70,23 @@ fn nor_does_it_if_the_right_copy_must_be_read_for_its_digest_and_cannot_yet() {
 }
 
 #[test]
+fn a_copy_that_nothing_proves_is_refused_as_such_and_stays() {
+    let (mut cluster, id) = unvouched();
+    cluster.kill(2);
+    doubt_copies(&mut cluster);
+    set_sources(&mut cluster, [Some(1), Some(1)]);
+    stored(&mut cluster).pop_last();
+    cluster.replace(4);
+    cluster.boot(2);
+    let refusal = cluster.refusal(2, id, locate(0, 0));
+    assert_eq!(refusal.code, Code::DataLost);
+    assert!(refusal.message.contains("`tagflow rescue`"), "{refusal}");
+    let lost = cluster.refusal(2, id, locate(0, 2));
+    assert!(!lost.message.contains("rescue"), "{lost}");
+    assert_eq!(stored(&mut cluster).len(), 1);
+}
+
+#[test]
 fn the_earlier_copy_is_known_though_the_numbers_have_wrapped() {
     let (mut cluster, id, key) = crashed_with_two_copies();
     cluster.unreadable.clear();

@@ -1,7 +1,8 @@
 //! Voters of the root that start with empty disks. Fewer than a quorum need nobody, and a quorum waits for an operator.
 
-use tagflow_protocol::request::{Call, Code, SEE_RECOVERY};
-use tagflow_protocol::{HostId, SECOND};
+use tagflow_protocol::control::membership::{Change, GroupId, Groups, Proposal};
+use tagflow_protocol::request::{Call, Code, Response, SEE_RECOVERY};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
 
 use crate::cluster::*;
 use crate::founding::{admit_issued, root_voters};
@@ -129,4 +130,56 @@ fn a_keeper_outside_the_root_remembers_over_a_restart_that_it_was_wiped() {
     cluster.sleep(30 * SECOND);
     let answers = ask(&mut cluster, root[0], &ids, Call::Seal);
     assert!(answers.iter().all(Result::is_err), "{answers:?}");
+}
+
+/// Others finish its move to six voters. Four of those are wiped, and hear first from the mover.
+#[test]
+fn a_mover_that_was_paused_makes_no_wiped_voter_pass_for_a_newcomer() {
+    let propose = |cluster: &mut Cluster, at, proposal| {
+        cluster.start(at, CoflowId([0; 16]), Call::Propose(proposal))
+    };
+    let mut played = 0;
+    for steps in (0..400).step_by(8) {
+        let mut cluster = Cluster::with_groups(3, Groups::few(1));
+        for host in 3..6 {
+            cluster.join(host, false);
+            cluster.boot(host);
+        }
+        cluster.sleep(SECOND);
+        let root = |cluster: &Cluster, host| {
+            let voters = cluster.hosts[&host].chain().voters(GroupId::ROOT);
+            voters.unwrap().hosts.clone()
+        };
+        let [mover, intact, wiped] = root(&cluster, 0)[..] else {
+            panic!("three founders vote");
+        };
+        for host in 3..6 {
+            let change = Change::SetStable { host, stable: true };
+            propose(&mut cluster, intact, Proposal::Change(change));
+        }
+        for _ in 0..steps {
+            cluster.step(cluster.now + 5 * SECOND);
+        }
+        let paused = cluster.hosts.remove(&mover).unwrap();
+        cluster.sleep(15 * SECOND);
+        if root(&cluster, intact).len() < 6 {
+            continue;
+        }
+        played += 1;
+        (0..6)
+            .filter(|&it| it != mover)
+            .for_each(|host| cluster.kill(host));
+        [wiped, 3, 4, 5]
+            .into_iter()
+            .for_each(|host| cluster.replace(host));
+        cluster.hosts.insert(mover, paused);
+        cluster.on(mover, |host, now| host.handle_timeout(now));
+        cluster.sleep(5 * SECOND);
+        cluster.boot(intact);
+        cluster.sleep(5 * SECOND);
+        let confirmation = propose(&mut cluster, intact, Proposal::Confirm);
+        let answer = cluster.finish(confirmation);
+        assert!(matches!(answer, Response::Error(_)), "{steps}");
+    }
+    assert!(played > 10);
 }

@@ -1,7 +1,8 @@
 //! Plays every short sequence of an operator's, an owner's and nature's steps on the real control plane, and checks
 //! that no saved flow is deleted or denied.
 //!
-//! `WALK_STEPS=4 cargo test -p tagflow-protocol --test walk -- --nocapture` goes one step further than the default.
+//! `WALK_STEPS=4 cargo test --workspace --test walk -- --nocapture` goes one step further than the default.
+//! `WALK_SHARE=3/8` plays only the third of eight shares of the walks, so that several machines can divide them.
 //! `WALK='Open Leave(Receiver) Seal'` plays one walk.
 
 #[allow(dead_code)]
@@ -9,6 +10,7 @@
 mod cluster;
 mod four_steps;
 mod known_issues;
+mod leftovers;
 #[allow(dead_code)]
 #[path = "../control/network.rs"]
 mod network;
@@ -50,6 +52,12 @@ fn play_all(walks: Vec<Walk>) -> Vec<(Walk, Result<(), String>)> {
     ends
 }
 
+fn share() -> Option<(usize, usize)> {
+    let text = std::env::var("WALK_SHARE").ok()?;
+    let (share, shares) = text.split_once('/').unwrap();
+    Some((share.parse().unwrap(), shares.parse().unwrap()))
+}
+
 #[test]
 fn every_short_walk_keeps_the_promises() {
     if let Ok(named) = std::env::var("WALK") {
@@ -76,7 +84,13 @@ fn every_short_walk_keeps_the_promises() {
             let next = STEPS.into_iter().filter(|it| it.may_follow(start, &steps));
             Vec::from_iter(next.map(|it| (start, [&steps[..], &[it]].concat())))
         });
-        let ends = play_all(longer.collect());
+        // The shares divide what the last two steps add, and are mixed.
+        let mut longer = Vec::from_iter(longer);
+        if let Some((share, shares)) = share().filter(|_| length + 1 == depth) {
+            fastrand::Rng::with_seed(1).shuffle(&mut longer);
+            longer = longer.into_iter().skip(share - 1).step_by(shares).collect();
+        }
+        let ends = play_all(longer);
         println!("{} walks of {length} steps", ends.len());
         broken += ends.iter().filter(|it| it.1.is_err()).count();
         walks.extend(ends.into_iter().filter(|it| it.1.is_ok()).map(|it| it.0));

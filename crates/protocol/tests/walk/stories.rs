@@ -160,6 +160,29 @@ fn other_places_stand_in_for_sources_that_have_left() {
 }
 
 #[test]
+fn any_heir_that_was_cut_off_stands_in_for_a_silent_sender_as_soon_as_it_is_back() {
+    for heir in [6, 7] {
+        let mut w = after(Open, &[]);
+        for other in [STAND_IN, 13 - heir] {
+            w.set_moving(other, true);
+        }
+        w.take(Leave(Receiver)).unwrap();
+        assert_eq!(w.find(Heir), Some(heir));
+        w.set_moving(STAND_IN, false);
+        [Cut(Heir), Reroute, Seal]
+            .into_iter()
+            .for_each(|it| w.take(it).unwrap());
+        w.c.sleep(10 * SECOND);
+        w.heal();
+        w.c.sleep(10 * SECOND);
+        assert_eq!(
+            w.c.ok(0, w.id, Call::Status).verdict,
+            Some(Verdict::Complete)
+        );
+    }
+}
+
+#[test]
 fn a_former_copy_stands_in_for_a_reinstalled_senders_source() {
     let mut w = after(Open, &[Reinstall(Sender), Reroute, Seal]);
     assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));

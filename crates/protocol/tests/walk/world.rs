@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use tagflow_protocol::control::Name;
 use tagflow_protocol::control::membership::{Change, Groups};
-use tagflow_protocol::request::{Call, Response};
+use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::request::{Call, Response, Spares};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::*;
 
@@ -23,15 +25,30 @@ pub enum Start {
     Complete,
     Failed,
     Independent,
+    /// These two are open, and have spares.
+    Spared,
+    SparedIndependent,
     TwoCopies,
     OpenTwoCopies,
 }
 
-pub const STARTS: [Start; 6] = [
+impl Start {
+    pub fn has_spares(self) -> bool {
+        matches!(self, Spared | SparedIndependent)
+    }
+
+    pub fn is_independent(self) -> bool {
+        matches!(self, Independent | SparedIndependent)
+    }
+}
+
+pub const STARTS: [Start; 8] = [
     Open,
     Complete,
     Failed,
     Independent,
+    Spared,
+    SparedIndependent,
     TwoCopies,
     OpenTwoCopies,
 ];
@@ -73,26 +90,37 @@ pub enum Step {
     Destroy(Who),
     Wipe(Who),
     Flip(Who),
+    /// It restarts on the disk that it had at the start, which takes no last copy either.
+    Revert(Who),
+    /// Another program takes the rest of its disk.
+    Fill(Who),
+    /// A late disk brings the flows that it had at the start.
+    Bring(Who),
 }
 
 #[rustfmt::skip]
-pub const STEPS: [Step; 25] = [
+pub const STEPS: [Step; 28] = [
     Drain(Receiver), Undrain(Receiver), Leave(Sender), Leave(Receiver), Leave(Heir), SwitchOff(Receiver),
     Reinstall(Receiver), Add, Seal, Cancel, Step::Reroute, NewSteward, SlowReads, Cut(Receiver), Cut(Heir),
     Unmount(Receiver), Unmount(Heir), Destroy(Receiver), Destroy(Heir), Wipe(Receiver), Wipe(Heir),
-    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider),
+    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider), Revert(Receiver), Bring(Receiver), Fill(Receiver),
 ];
 
 impl Step {
     pub fn may_follow(self, start: Start, steps: &[Self]) -> bool {
-        let is_open =
-            matches!(start, Open | Independent | OpenTwoCopies) && !steps.contains(&Cancel);
+        let is_open = !matches!(start, Complete | Failed | TwoCopies) && !steps.contains(&Cancel);
         !steps.contains(&self)
             && match self {
                 Add => is_open && !steps.contains(&Seal),
                 Seal | Cancel => is_open,
                 Step::Reroute => start != Failed && !steps.contains(&Cancel),
                 SlowReads | Hold(_) => steps.is_empty(),
+                Fill(_) => start.has_spares() && steps.is_empty(),
+                // Otherwise it has given up nothing that could return.
+                Revert(who) | Bring(who) => {
+                    let may_have_moved = start.has_spares() && steps.contains(&Cut(who));
+                    steps.contains(&Drain(who)) || steps.contains(&Step::Reroute) || may_have_moved
+                }
                 _ => true,
             }
     }
@@ -111,6 +139,8 @@ pub struct World {
     pub c: Cluster,
     pub id: CoflowId,
     ticket: Ticket,
+    /// The receiver's, at the start.
+    first_disk: Disk,
     /// Each flow that some disk has had.
     pub saved: BTreeSet<FlowId>,
     cut: BTreeSet<HostId>,
@@ -141,7 +171,8 @@ impl World {
             c.capacities.insert(host, FLOW_BYTES / 2);
             c.report_space(host);
         }
-        c.caller.is_independent = start == Independent;
+        c.caller.is_independent = start.is_independent();
+        c.caller.spares = (start.has_spares()).then(|| Spares::Listed(vec![STAND_IN, 6]));
         c.caller.spare_copies = u8::from(start >= TwoCopies);
         let (id, number, batch) = (c.id(), 0, shuffle(&[S, R], &[R]));
         let submit = Call::Submit {
@@ -158,10 +189,11 @@ impl World {
                 c.ok(STEWARD, id, Call::Wait);
             }
             Failed => _ = c.ok(STEWARD, id, Call::Cancel),
-            Open | Independent | OpenTwoCopies => {}
+            _ => {}
         }
         let mut world = Self {
             ticket: *c.disks[&R].names.keys().next().unwrap(),
+            first_disk: c.disks[&R].clone(),
             c,
             id,
             saved: BTreeSet::new(),
@@ -174,7 +206,7 @@ impl World {
             is_sealed: false,
             rerouted: None,
         };
-        if matches!(start, Independent | TwoCopies) {
+        if start.is_independent() || start == TwoCopies {
             world.lose_source(S);
             world.lose_source(R);
         }
@@ -311,7 +343,32 @@ impl World {
                     .on(host, |it, _| it.consult_on_disks(Box::new(doubt)));
                 self.c.sleep(SECOND);
             }
+            Fill(who) => {
+                let host = self.find(who)?;
+                self.c.capacities.insert(host, self.c.stored_bytes(host));
+                self.c.report_space(host);
+            }
             Restart(who) => self.c.boot(self.find(who)?),
+            Revert(who) => {
+                let host = self.find(who)?;
+                let is_kept = |it: &FlowId| it.batch == 0 || self.holders_of(*it).len() > 1;
+                (self.flows_on(host).iter().all(is_kept)).then_some(())?;
+                self.destroy(host);
+                self.c.disks.insert(host, self.first_disk.clone());
+                self.c.boot(host);
+                self.c.sleep(SECOND);
+            }
+            Bring(who) => {
+                let host = self.find(who)?;
+                // No host says that it may stop while a disk is late.
+                self.drained.remove(&host);
+                for found in Vec::from_iter(self.first_disk.flows.values().copied()) {
+                    // It brings the room that they take.
+                    (self.c.capacities.entry(host)).and_modify(|it| *it += found.durable);
+                    self.bring(host, found);
+                }
+                self.c.sleep(SECOND);
+            }
             Destroy(who) | Wipe(who) | Flip(who) => {
                 let host = self.find(who)?;
                 let flows = self.flows_on(host);
@@ -344,6 +401,23 @@ impl World {
         }
         self.note_saved();
         Some(())
+    }
+
+    /// A late disk brings this copy with its name, as a spare with no digest.
+    pub fn bring(&mut self, host: HostId, found: StoredFlow) {
+        let key = found.key.with_copy(FlowKey::FIRST_SPARE);
+        let (found, sums) = (StoredFlow { key, ..found }, None);
+        let name = Name {
+            ticket: key.ticket,
+            id: self.id,
+            is_admitted: true,
+        };
+        let disk = self.c.disks.entry(host).or_default();
+        disk.flows.insert(key, found);
+        self.c.on(host, |it, now| {
+            it.handle_returned(now, vec![name.record()]);
+            it.handle_found(now, StoredFlow { sums, ..found })
+        });
     }
 
     fn hold_at(&mut self, host: HostId) {

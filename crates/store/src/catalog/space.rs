@@ -330,15 +330,16 @@ impl Space {
         (Vec::from_iter(own.map(|(id, _)| *id)).into_iter()).for_each(|id| self.close(id));
     }
 
-    /// Whether to close an idle writer's segment: it has nothing in use, is worth compacting, or is about
-    /// to be punched, which would hold up its writes.
-    pub fn should_retire(&self, id: SegmentId, punching: bool, squeezing: bool) -> bool {
+    /// Whether an open segment has nothing in use, or is worth compacting.
+    pub fn is_wasteful(&self, id: SegmentId) -> bool {
         self.segments.get(&id).is_none_or(|segment| {
-            segment.is_unused()
-                || (segment.is_sparse() && segment.waste() >= LEAST_COMPACTED_WASTE)
-                || (punching && self.thinned.contains(&id))
-                || (squeezing && self.padded.contains_key(&id))
+            segment.is_unused() || (segment.is_sparse() && segment.waste() >= LEAST_COMPACTED_WASTE)
         })
+    }
+
+    /// Whether it is about to be punched, which would hold up its writes, or must be squeezed.
+    pub fn is_in_the_way(&self, id: SegmentId, punching: bool, squeezing: bool) -> bool {
+        (punching && self.thinned.contains(&id)) || (squeezing && self.padded.contains_key(&id))
     }
 
     pub fn occupy(&mut self, extent: &Extent) {

@@ -172,6 +172,7 @@ fn take_up(
     let surveys = std::slice::from_ref(survey);
     let mut plan = plan(surveys, &unused, Purpose::Mend(&running), &storage.options)?;
     let spares = news.keep(&mut ledger, |id| misses || files.contains_key(&id));
+    let names = news.name(&mut ledger, &spares);
     for (&id, file) in files {
         news.note_end(&mut ledger, id, file);
         if !ledger.catalog.began(id) {
@@ -183,6 +184,9 @@ fn take_up(
     ledger.disk_ids[volume] = Some(home.name.disk);
     ledger.amend(|header| *header = plan.header);
     ledger.strike_off_former();
+    storage.post(Vec::from_iter(
+        (!names.is_empty()).then_some(Event::Records(names)),
+    ));
     storage.post(Vec::from_iter(
         (!spares.is_empty()).then_some(Event::Found(spares)),
     ));

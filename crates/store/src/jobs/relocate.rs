@@ -71,7 +71,7 @@ pub fn find(
         let (ledger, mut last) = (storage.ledger.lock_last(), None);
         found.count = ledger.catalog.version.count;
         for (key, flow) in ledger.catalog.index.flows_after(after).take(STEP_ITEMS) {
-            let adrift = (anchors && ledger.catalog.space.is_adrift(flow))
+            let adrift = (anchors && ledger.catalog.space.is_adrift(&flow))
                 .then(|| flow.anchor.as_deref().copied().unwrap_or_default());
             let placed = flow.places().filter(|e| segments.contains(&e.segment));
             for extent in placed.chain(&adrift) {
@@ -135,8 +135,10 @@ fn copy(
         let entries = Vec::from_iter(starts.iter().map(|(entry, ..)| *entry));
         let (segment, start) = (writer.id, writer.end);
         let frame = moved::seal(&mut buffer, segment, found.count, &entries);
-        let written = writer.append(disk, [frame].into_iter(), || {})?.bytes as u64;
         let onto = &storage.volumes[volume];
+        onto.way.make_way(frame.len());
+        let frames = ([frame].into_iter(), usize::MAX);
+        let written = writer.append(disk, frames, |_| {})?.bytes as u64;
         onto.measure_free();
         onto.copied_bytes.fetch_add(written, Relaxed);
         moves.extend(starts.into_iter().map(|(entry, from, at)| Change::Move {

@@ -84,9 +84,10 @@ pub struct Batch {
     sums: Vec<Sum>,
     gaps: u32,
     open: bool,
-    /// The coflows that its pieces belong to, and the best of their ranks.
+    /// The coflows that its pieces belong to, the best of their ranks, and whose that is.
     pub tickets: FxHashSet<Ticket>,
     pub rank: u64,
+    coflow: Option<Ticket>,
     /// How many batches went before it while it was the oldest that could.
     pub passed: u32,
     /// When to write it even if it could grow.
@@ -120,6 +121,7 @@ impl Batch {
             open: true,
             tickets: FxHashSet::default(),
             rank: u64::MAX,
+            coflow: None,
             passed: 0,
             due,
             timed: false,
@@ -127,8 +129,17 @@ impl Batch {
     }
 
     pub fn standing(&self) -> Standing {
-        let Self { lane, rank, .. } = *self;
-        Standing { lane, rank }
+        let Self {
+            lane, rank, coflow, ..
+        } = *self;
+        Standing { lane, rank, coflow }
+    }
+
+    /// Takes the piece's rank, if that is no worse.
+    pub fn rank_with(&mut self, piece: &Piece) {
+        if piece.rank <= self.rank {
+            (self.rank, self.coflow) = (piece.rank, Some(piece.key.ticket));
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -187,7 +198,7 @@ impl Batch {
         if era.number < self.oldest_era.number {
             self.oldest_era = era.clone();
         }
-        self.rank = self.rank.min(piece.rank);
+        self.rank_with(&piece);
         self.gaps += 1;
         self.open = self.room() > 0;
         let place = self.buffer.place().cast::<u8>().wrapping_add(start);

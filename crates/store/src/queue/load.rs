@@ -4,6 +4,7 @@
 //! loses nothing that was on its way there.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use tagflow_protocol::io::Piece;
 use tagflow_protocol::{CoflowId, Ticket};
@@ -13,8 +14,11 @@ use crate::frame::{self, HEADER_BYTES, Header};
 use crate::index::SegmentId;
 use crate::latch::Latch;
 use crate::queue::batch::{Batch, Table};
+use crate::queue::landing::Saved;
+use crate::segment::Writer;
 use crate::segment::lane::Standing;
 use crate::segment::reused::Layout;
+use crate::segment::table::Frame;
 
 /// What a write is given.
 pub enum Cargo {
@@ -27,12 +31,23 @@ pub enum Cargo {
 pub struct Taken {
     /// Each with the IDs of its coflows.
     pub batches: Vec<(Batch, Vec<(Ticket, CoflowId)>)>,
-    pub first_piece: u64,
     /// Later discards cover its pieces by their numbers.
     pub era: u64,
     pub awaits: u64,
-    pub small: bool,
+    pub begun: Begun,
+}
+
+/// A write of batches, as its volume's seat knows it.
+#[derive(Clone, Copy)]
+pub struct Begun {
+    pub first_piece: u64,
+    pub at: Instant,
+    pub bytes: usize,
     pub standing: Standing,
+    /// Small batches of its lane [wait](super::seat::Seat::starts_group) for it.
+    pub starts_group: bool,
+    /// The device has had all of its bytes.
+    pub is_syncing: bool,
 }
 
 pub struct Load {
@@ -61,7 +76,7 @@ pub struct Image {
 impl Load {
     pub fn new(taken: Taken) -> Self {
         let (mut images, mut tables, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut number, mut memory_bytes) = (taken.first_piece, 0);
+        let (mut number, mut memory_bytes) = (taken.begun.first_piece, 0);
         for (mut batch, names) in taken.batches {
             memory_bytes += batch.bytes();
             let (table, data_bytes) = batch.finish(taken.era);
@@ -78,11 +93,35 @@ impl Load {
             number += count;
         }
         Self {
-            first_piece: taken.first_piece,
+            first_piece: taken.begun.first_piece,
             awaits: taken.awaits,
             memory_bytes,
             images,
             contents: Latch::new(Some(Contents { tables, pieces })),
+        }
+    }
+
+    /// What the ledger needs, once the `writer` has appended it. One with no frame needs no writer.
+    pub fn saved(&self, contents: Contents, writer: Option<&Writer>) -> Saved {
+        let (segment, end) = writer.map_or((0, 0), |it| (it.id, it.end));
+        let mut end = end - self.frame_bytes() as u32;
+        let frame = |(image, table): (&Image, Table)| {
+            let start = end;
+            end += image.bytes() as u32;
+            Frame {
+                segment,
+                start,
+                end,
+                first_piece: image.header.sequence.get(),
+                entries: table.entries,
+                partials: table.partials,
+            }
+        };
+        Saved {
+            first_piece: self.first_piece,
+            awaits: self.awaits,
+            frames: self.images.iter().zip(contents.tables).map(frame).collect(),
+            pieces: contents.pieces,
         }
     }
 
@@ -92,10 +131,6 @@ impl Load {
 }
 
 impl Image {
-    pub fn first_piece(&self) -> u64 {
-        self.header.sequence.get()
-    }
-
     pub fn bytes(&self) -> usize {
         self.header.frame_bytes()
     }

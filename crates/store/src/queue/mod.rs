@@ -5,6 +5,7 @@ pub mod backlog;
 pub mod batch;
 pub mod changes;
 pub mod era;
+pub mod landing;
 pub mod load;
 pub mod placement;
 pub mod roll;
@@ -21,7 +22,8 @@ use tagflow_protocol::{CoflowId, Ticket};
 use self::backlog::Backlog;
 use self::batch::{Batch, Shape};
 use self::changes::Changes;
-use self::load::{Cargo, Load, Taken};
+use self::landing::Landings;
+use self::load::{Begun, Cargo, Load, Taken};
 use self::placement::Placement;
 use self::roll::Roll;
 use self::seat::{Part, Seat};
@@ -49,6 +51,10 @@ const CALM: Duration = Duration::from_micros(200);
 
 pub enum Job {
     Write(VolumeId, Option<Writer>, Cargo),
+    /// Its taker counts as an [indexer](Landings::indexers).
+    Index,
+    /// With the segment to add zeros to, unless one is to be begun.
+    Prime(VolumeId, Option<Writer>),
     /// With the number below which every piece is indexed.
     Commit(VolumeId, Journal, u64),
     Renew(VolumeId, Renewal),
@@ -66,13 +72,14 @@ impl Job {
     pub fn volume(&self) -> Option<VolumeId> {
         match *self {
             Self::Write(volume, ..)
+            | Self::Prime(volume, _)
             | Self::Commit(volume, ..)
             | Self::Renew(volume, _)
             | Self::Reclaim(volume, _)
             | Self::Mend(volume, _)
             | Self::Compact(volume)
             | Self::Evacuate(volume) => Some(volume),
-            Self::Sweep | Self::Tidy => None,
+            Self::Index | Self::Sweep | Self::Tidy => None,
         }
     }
 }
@@ -80,7 +87,7 @@ impl Job {
 /// Pieces that have their numbers, and are not yet indexed.
 pub struct Flight {
     pub first_piece: u64,
-    /// `None` until its frames are laid out.
+    /// `None` until its frames are laid out, and once they are synced.
     pub load: Option<Arc<Load>>,
     /// Where and when its last write began, unless that failed.
     pub attempt: Option<(VolumeId, Instant)>,
@@ -89,6 +96,7 @@ pub struct Flight {
 pub struct Queue {
     pub backlog: Backlog,
     pub flights: Vec<Flight>,
+    pub landings: Landings,
     /// Pieces are numbered when their write begins, so a discard covers those below a number.
     pub next_piece: u64,
     pub era: u64,
@@ -116,6 +124,7 @@ impl Queue {
         Self {
             backlog: Backlog::new(),
             flights: Vec::new(),
+            landings: Landings::default(),
             next_piece,
             era: 0,
             changes: Changes::default(),
@@ -152,6 +161,24 @@ impl Queue {
     pub fn tidy_soon(&mut self) {
         self.tidy_due
             .get_or_insert_with(|| Instant::now() + TIDY_PERIOD);
+    }
+
+    pub fn flight(&mut self, first_piece: u64) -> &mut Flight {
+        let found = (self.flights.iter_mut()).find(|it| it.first_piece == first_piece);
+        found.expect("it stays until its first write to end is indexed")
+    }
+
+    /// The idle writers that are `wanted`, for the ledger's holder to close their segments.
+    pub fn take_writers(
+        &mut self,
+        volume: VolumeId,
+        wanted: impl Fn(&Writer) -> bool,
+    ) -> Vec<Writer> {
+        let is_taken = |it: &mut Writer| !self.landings.has_any_of(it.id) && wanted(it);
+        self.seats[volume]
+            .writers
+            .extract_if(.., is_taken)
+            .collect()
     }
 
     pub fn is_writing(&self) -> bool {
@@ -249,8 +276,12 @@ impl Queue {
 
     /// When the next job can start, unless a running one ends first.
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
+        if self.landings.want_indexer() {
+            return Some(now);
+        }
         let commits = [self.next_commit(), self.next_catch_up()].map(|c| c.map(|(due, _)| due));
-        let has_chore = |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some();
+        let has_chore =
+            |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some() || seat.can_prime(now);
         let upkeep =
             (self.seats.iter()).flat_map(|seat| [seat.mend_due(), has_chore(seat).then_some(now)]);
         let compaction = self.next_compaction(now).map(|_| now);
@@ -290,7 +321,7 @@ impl Queue {
             };
             let is_quick = behind + snapshot_bytes as usize <= QUICK_BYTES
                 && ledger.drafts[volume].update.is_none();
-            return is_quick.then(|| self.take_job(now))?;
+            return is_quick.then(|| self.take_lead(now, volume))?;
         }
         self.take_quick_write(now)
     }
@@ -308,10 +339,12 @@ impl Queue {
 
     pub fn take_job(&mut self, now: Instant) -> Option<Job> {
         let reached = |due: Option<Instant>| due.is_some_and(|due| due <= now);
+        if self.landings.want_indexer() {
+            self.landings.indexers += 1;
+            return Some(Job::Index);
+        }
         if let Some((_, volume)) = self.next_commit().filter(|(due, _)| *due <= now) {
-            (self.lead, self.commit_due) = (volume, None);
-            self.changes.taken = self.changes.queued;
-            return self.take_commit(now, volume);
+            return self.take_lead(now, volume);
         }
         if let Some(job) = self.take_write(now) {
             return Some(job);
@@ -325,6 +358,8 @@ impl Queue {
                 return Some(Job::Mend(volume, take(&mut seat.writers)));
             } else if let Some(renewal) = seat.renewal.take() {
                 return Some(Job::Renew(volume, renewal));
+            } else if seat.can_prime(now) {
+                return Some(Job::Prime(volume, seat.begin_priming()));
             } else if Self::can_reclaim(seat) {
                 seat.reclaiming = true;
                 return Some(Job::Reclaim(volume, take(&mut seat.reclaims)));
@@ -348,6 +383,12 @@ impl Queue {
         })
     }
 
+    fn take_lead(&mut self, now: Instant, volume: VolumeId) -> Option<Job> {
+        (self.lead, self.commit_due) = (volume, None);
+        self.changes.taken = self.changes.queued;
+        self.take_commit(now, volume)
+    }
+
     fn take_commit(&mut self, now: Instant, volume: VolumeId) -> Option<Job> {
         let unindexed = self.flights.iter().map(|flight| flight.first_piece);
         let floor = unindexed.fold(self.next_piece, u64::min);
@@ -369,11 +410,11 @@ impl Queue {
         })?;
         let seat = &mut self.seats[volume];
         seat.writing += 1;
-        let lane = match &cargo {
-            Cargo::Fresh(taken) => taken.standing.lane,
-            Cargo::Again(_) => Lane::Bulk,
+        let (lane, bytes) = match &cargo {
+            Cargo::Fresh(taken) => (taken.begun.standing.lane, taken.begun.bytes),
+            Cargo::Again(load) => (Lane::Bulk, load.memory_bytes),
         };
-        Some(Job::Write(volume, seat.take_writer(lane), cargo))
+        Some(Job::Write(volume, seat.take_writer(lane, bytes), cargo))
     }
 
     fn take_flight(&mut self, now: Instant, volume: VolumeId) -> Option<Cargo> {
@@ -415,7 +456,16 @@ impl Queue {
         if awaits > self.changes.taken {
             self.commit_within(Duration::ZERO);
         }
-        self.seats[volume].begin_batches(now, standing, small);
+        let bytes = batches.iter().map(Batch::bytes).sum();
+        let begun = Begun {
+            first_piece,
+            at: now,
+            bytes,
+            is_syncing: false,
+            standing,
+            starts_group: small && self.seats[volume].starts_group(now, standing.lane, bytes),
+        };
+        self.seats[volume].begin_batches(begun);
         let named = |batch: Batch| {
             let name = |ticket: &Ticket| Some((*ticket, *self.names.get(ticket)?));
             let names = batch.tickets.iter().filter_map(name).collect();
@@ -423,11 +473,9 @@ impl Queue {
         };
         Some(Cargo::Fresh(Taken {
             batches: batches.into_iter().map(named).collect(),
-            first_piece,
             era: self.era,
             awaits,
-            small,
-            standing,
+            begun,
         }))
     }
 
@@ -487,14 +535,16 @@ mod tests {
     }
 
     #[test]
-    fn a_small_write_waits_longer_for_the_last_where_syncs_are_slow() {
+    fn a_third_small_write_waits_for_the_second_and_longer_where_syncs_are_slow() {
         let (now, ms) = (Instant::now(), Duration::from_millis);
         for (sync, expected) in [(ms(0), [true, true]), (ms(4), [false, true])] {
             let (mut queue, bytes, write) = (queue(), 1, ms(0));
             (0..40).for_each(|_| (queue.seats[0].pace).learn(now, Timing { bytes, write, sync }));
-            add(&mut queue, now, 0);
-            assert!(queue.take_job(now).is_some());
-            add(&mut queue, now, 1);
+            for index in 0..2 {
+                add(&mut queue, now, index);
+                assert!(queue.take_job(now).is_some());
+            }
+            add(&mut queue, now, 2);
             let goes = [7, 9].map(|later| queue.next_due(now + ms(later)).is_some());
             assert_eq!(goes, expected);
         }

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use tagflow_protocol::FlowKey;
+use tagflow_protocol::control::Name;
 use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::{FlowKey, Ticket};
 
 use crate::catalog::ledger::Ledger;
 use crate::catalog::spare::{self, Part, Parts};
@@ -32,6 +33,8 @@ pub struct News {
     doubts: BTreeMap<SegmentId, u32>,
     flows: Vec<Theirs>,
     tails: Parts,
+    /// What those journals and frames call their coflows.
+    names: BTreeMap<Ticket, Name>,
     /// How far the other journals have indexed each segment.
     ends: BTreeMap<SegmentId, u32>,
 }
@@ -42,6 +45,7 @@ impl News {
             doubts,
             flows: Vec::new(),
             tails: Parts::new(),
+            names: BTreeMap::new(),
             ends: BTreeMap::new(),
         }
     }
@@ -70,10 +74,12 @@ impl News {
             let unheard = BTreeSet::from_iter(unheard.map(|extent| extent.segment));
             let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
             if is_new_and_empty || !unheard.is_empty() || !flow.is_whole() {
-                let part = Part::of(flow);
+                let part = Part::of(&flow);
                 self.flows.push(Theirs { key, part, unheard });
             }
         }
+        self.names
+            .extend(names_in(theirs).map(|it| (it.ticket, it)));
         for (id, end) in theirs.space.ends() {
             let known = self.ends.entry(id).or_default();
             *known = end.max(*known);
@@ -99,8 +105,16 @@ impl News {
     }
 
     pub fn add_tail(&mut self, tail: &Tail) {
+        for &(ticket, id) in &tail.names {
+            let is_admitted = false;
+            self.names.entry(ticket).or_insert(Name {
+                ticket,
+                id,
+                is_admitted,
+            });
+        }
         let moved = tail.moved.iter().map(|(_, frame)| frame);
-        for frame in tail.frames.iter().chain(moved) {
+        for frame in tail.frames.iter().chain(moved).chain(&tail.guessed) {
             for (_, entry, extent) in frame.pieces() {
                 Part::gather(&mut self.tails, entry, extent);
             }
@@ -128,10 +142,33 @@ impl News {
         spares
     }
 
+    /// The records that name these spares. Writes those that the store lacks, so that no start finds them without.
+    pub fn name(&self, ledger: &mut Ledger, spares: &[StoredFlow]) -> Vec<Record<Vec<u8>>> {
+        let tickets = BTreeSet::from_iter(spares.iter().map(|it| it.key.ticket));
+        let names = tickets
+            .iter()
+            .filter(|it| !it.is_loan())
+            .filter_map(|it| self.names.get(it));
+        let known = names_in(&ledger.catalog).take_while(|_| !tickets.is_empty());
+        let known = BTreeSet::from_iter(known.map(|it| it.ticket));
+        for (key, value) in names
+            .clone()
+            .filter(|it| !known.contains(&it.ticket))
+            .map(|it| it.record())
+        {
+            ledger.record(Change::record(key, value));
+        }
+        names.map(|it| it.record()).collect()
+    }
+
     /// Notes that the store has heard of all that was read of a segment. Call it after [`News::keep`].
     pub fn note_end(&self, ledger: &mut Ledger, id: SegmentId, file: &Listed) {
         let removed = ledger.catalog.inherited.get(&id).copied().unwrap_or(0);
         let end = (self.end(&ledger.catalog, id).max(file.tail.end)).max(removed);
         ledger.record(Change::Segment { id, end });
     }
+}
+
+fn names_in(catalog: &Catalog) -> impl Iterator<Item = Name> {
+    (catalog.records.iter()).filter_map(|(key, value)| Name::read(key, value))
 }

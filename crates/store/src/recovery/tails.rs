@@ -10,7 +10,7 @@ use crate::catalog::ledger::Ledger;
 use crate::catalog::spare::{self, Part, Parts};
 use crate::index::Extent;
 use crate::segment::scan::Tail;
-use crate::segment::table::Entry;
+use crate::segment::table::{Entry, Frame};
 
 /// The journal's version has this `count`. Returns whether the journal is to be doubted, which the
 /// tails may show too.
@@ -19,6 +19,10 @@ pub fn index(ledger: &mut Ledger, tails: Vec<&mut Tail>, count: u64, doubted: bo
     for tail in tails {
         frames.append(&mut tail.frames);
         moved.append(&mut tail.moved);
+        let guessed = tail.guessed.iter().filter(|_| doubted);
+        for (_, entry, extent) in guessed.flat_map(Frame::pieces) {
+            Part::gather(&mut parts, entry, extent);
+        }
     }
     frames.sort_by_key(|frame| frame.first_piece);
     moved.sort_by_key(|(count, _)| *count);
@@ -53,10 +57,10 @@ pub fn index(ledger: &mut Ledger, tails: Vec<&mut Tail>, count: u64, doubted: bo
 fn follow(ledger: &mut Ledger, &Entry { key, meta, .. }: &Entry, to: Extent) -> bool {
     let flow = ledger.catalog.index.get(key).filter(|it| it.meta == meta);
     let from = flow.and_then(|flow| match meta.length {
-        0 => flow.anchor.as_deref().or(Some(&to)),
-        _ => flow.twins(&to).next(),
+        0 => flow.anchor.as_deref().copied().or(Some(to)),
+        _ => flow.twins(&to).next().copied(),
     });
-    let Some(&from) = from else { return false };
+    let Some(from) = from else { return false };
     ledger.record(Change::moved(key, from, to));
     true
 }
@@ -64,7 +68,7 @@ fn follow(ledger: &mut Ledger, &Entry { key, meta, .. }: &Entry, to: Extent) -> 
 fn keep(ledger: &mut Ledger, parts: Parts) {
     for (key, parts) in parts {
         for part in parts {
-            if !(ledger.catalog.index.get(key)).is_some_and(|flow| part.makes(flow)) {
+            if !(ledger.catalog.index.get(key)).is_some_and(|flow| part.makes(&flow)) {
                 spare::keep(ledger, key, &part);
             }
         }

@@ -11,7 +11,7 @@ use crate::disk::{Access, BLOCK, Disk};
 use crate::index::{SegmentId, VolumeId};
 use crate::random::random;
 use crate::segment;
-use crate::segment::reused;
+use crate::segment::{primed, reused};
 
 /// It does not match `segment-*`, since a blank has nothing to move or to recover.
 pub const PREFIX: &str = "blank-";
@@ -58,6 +58,7 @@ enum State {
 
 struct Blank {
     volume: VolumeId,
+    /// The segment that its file has held, or the one that it was primed for.
     former: SegmentId,
     state: State,
     length: u32,
@@ -108,6 +109,32 @@ impl Blanks {
         fits
     }
 
+    /// Counts a [primed](super::primed) segment's file as a blank of `length`, which lives while it is written.
+    /// Returns false if that would take more than `total_bytes` in all.
+    pub fn prime(
+        &mut self,
+        volume: VolumeId,
+        id: SegmentId,
+        length: u32,
+        total_bytes: u64,
+    ) -> bool {
+        if self.bytes() + u64::from(primed::STEP_BYTES) >= total_bytes {
+            return false;
+        }
+        match self.0.iter_mut().find(|it| it.former == id) {
+            Some(blank) => blank.length = length,
+            None => self.0.push(Blank {
+                volume,
+                former: id,
+                state: State::Taken(id),
+                length,
+                filled: 0,
+                until: Instant::now() + LIFE,
+            }),
+        }
+        true
+    }
+
     pub fn note_made(&mut self, former: SegmentId) {
         for blank in self.0.iter_mut().filter(|it| it.former == former) {
             blank.state = State::Ready;
@@ -129,6 +156,9 @@ impl Blanks {
     pub fn fill(&mut self, id: SegmentId, end: u32) {
         for blank in self.0.iter_mut().filter(|it| it.state == State::Taken(id)) {
             blank.filled = blank.filled.max(end);
+            if blank.former == id {
+                blank.until = Instant::now() + LIFE;
+            }
         }
     }
 

@@ -1,17 +1,20 @@
 //! Reads the frames of a segment that the journal lacks.
 //!
-//! It goes from one header to the next, which [punches](crate::segment::punch) leave in place. It searches
-//! only past a header that is lost, and only if headers have a random number, which a flow's own bytes lack.
+//! It goes from one header to the next, which [punches](crate::segment::punch) leave in place. Past one that is lost,
+//! it finds that frame by [its table](super::headless), and searches for the next. A flow's own bytes lack the random
+//! number that headers have. Where that can be guessed, the search starts past the table, and all that follows is a guess.
 
 use std::io;
 
 use tagflow_protocol::{CoflowId, Ticket};
 
+use crate::buffer::BUFFER_BYTES;
 use crate::disk::BLOCK;
 use crate::error::{Context, Error};
 use crate::frame::{self, Header, Scanner};
 use crate::index::SegmentId;
 use crate::segment;
+use crate::segment::headless::{self, Fit};
 use crate::segment::moved;
 use crate::segment::reused::Layout;
 use crate::segment::table::{Entry, Frame};
@@ -27,6 +30,8 @@ pub struct Tail {
     pub names: Vec<(Ticket, CoflowId)>,
     /// What a compaction wrote, each with the count of the version that it took them from.
     pub moved: Vec<(u64, Frame)>,
+    /// Pieces that no trusted header leads to. They have no numbers, and only become spares, where the journal is doubted.
+    pub guessed: Vec<Frame>,
     /// Where the last of them ends.
     pub end: u32,
     /// From here on some bytes are of no flow that the file names. A write was torn, or they are
@@ -84,6 +89,16 @@ pub fn search(
     if layout.stream(id) < LEAST_RANDOM_STREAM {
         return Ok(None);
     }
+    next_header(scanner, id, layout, lost)
+}
+
+/// The same, or what imitates one.
+fn next_header(
+    scanner: &mut Scanner,
+    id: SegmentId,
+    layout: Layout,
+    lost: u32,
+) -> io::Result<Option<u32>> {
     let size = u32::try_from(scanner.size()?).unwrap_or(u32::MAX);
     for at in (lost..size).step_by(BLOCK).skip(1) {
         let block = scanner.bytes(at.into(), BLOCK)?;
@@ -103,6 +118,7 @@ fn read_frames(
     let name = segment::name(id);
     let (size, mut tail) = (scanner.size().to("measure", &name)?, Tail::default());
     start = start.max(layout.mark_bytes());
+    let mut is_guess = false;
     while u64::from(start) < size {
         let block = scanner.bytes(start.into(), BLOCK).to("read", &name)?;
         if layout.is_end(block) {
@@ -111,7 +127,11 @@ fn read_frames(
         }
         let Some((header, end)) = layout.frame_in(id, block, start) else {
             tail.unknown_from.get_or_insert(start);
-            match search(scanner, id, layout, start).to("read", &name)? {
+            is_guess = layout.stream(id) < LEAST_RANDOM_STREAM;
+            match tail
+                .pass_lost_header(scanner, id, layout, start)
+                .to("read", &name)?
+            {
                 Some(next) => start = next,
                 None => break,
             }
@@ -119,16 +139,14 @@ fn read_frames(
         };
         if !header.is_void() {
             let bytes = scanner.bytes(start.into(), header.frame_bytes());
-            let frame = Frame {
-                segment: id,
-                start,
-                end,
-                first_piece: 0,
-                entries: Vec::new(),
-                partials: Vec::new(),
-            };
-            // One that the file's end cuts short was never synced.
-            if !tail.add(&header, bytes.to("read", &name)?, frame)? && u64::from(end) <= size {
+            let (bytes, frame) = (bytes.to("read", &name)?, blank_frame(id, start, end));
+            if is_guess {
+                let mut guess = Tail::default();
+                if guess.add(&header, bytes, frame).is_ok() {
+                    tail.add_guess(guess);
+                }
+            } else if !tail.add(&header, bytes, frame)? && u64::from(end) <= size {
+                // One that the file's end cuts short was never synced.
                 tail.unknown_from.get_or_insert(start);
             }
         }
@@ -137,7 +155,73 @@ fn read_frames(
     Ok(tail)
 }
 
+fn blank_frame(segment: SegmentId, start: u32, end: u32) -> Frame {
+    Frame {
+        segment,
+        start,
+        end,
+        first_piece: 0,
+        entries: Vec::new(),
+        partials: Vec::new(),
+    }
+}
+
 impl Tail {
+    /// Takes what is left of the frame at `lost`. Returns where to go on.
+    fn pass_lost_header(
+        &mut self,
+        scanner: &mut Scanner,
+        id: SegmentId,
+        layout: Layout,
+        lost: u32,
+    ) -> io::Result<Option<u32>> {
+        let (next, is_guessable) = (
+            search(scanner, id, layout, lost)?,
+            layout.stream(id) < LEAST_RANDOM_STREAM,
+        );
+        if next.is_none() && layout != Layout::Fresh {
+            // Only an end mark says where its old bytes begin.
+            return Ok(None);
+        }
+        let length = next.map_or(BUFFER_BYTES, |next| {
+            BUFFER_BYTES.min((next - lost) as usize)
+        });
+        let bytes = scanner.bytes(lost.into(), length)?;
+        if Header::mend(bytes).is_some() {
+            // These are another segment's blocks.
+            return Ok(next);
+        }
+        let mut last_block = lost;
+        match headless::find_table(bytes) {
+            Fit::One(table) if table.is_last || is_guessable => {
+                let end = lost + table.end.next_multiple_of(BLOCK) as u32;
+                let frame = Frame {
+                    entries: table.entries,
+                    ..blank_frame(id, lost, end)
+                };
+                self.guessed
+                    .extend(sound_runs(&frame, &bytes[frame::HEADER_BYTES..]));
+                (self.end, last_block) = (end, end - BLOCK as u32);
+            }
+            Fit::None => {}
+            Fit::One(_) | Fit::Several => return Ok(next),
+        }
+        match is_guessable {
+            true => next_header(scanner, id, layout, last_block),
+            false => Ok(next),
+        }
+    }
+
+    fn add_guess(&mut self, guess: Self) {
+        self.guessed.extend(
+            guess
+                .frames
+                .into_iter()
+                .chain(guess.moved.into_iter().map(|it| it.1)),
+        );
+        self.end = self.end.max(guess.end);
+    }
+
     /// Returns whether the frame says what it holds.
     fn add(&mut self, header: &Header, bytes: &[u8], mut frame: Frame) -> Result<bool, Error> {
         let Some((data, table)) = header.split(bytes) else {

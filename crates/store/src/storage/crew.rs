@@ -37,6 +37,7 @@ pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: Held<'a, Queue>) {
         let Some(job) = job else { break };
         drop(queue);
         jobs::run(storage, job);
+        storage.announce();
         queue = storage.queue.lock();
     }
     schedule(storage, queue);
@@ -45,12 +46,14 @@ pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: Held<'a, Queue>) {
 /// The same as [`help`], but it first makes the best write that is due, whatever its size.
 pub fn write_one<'a>(storage: &'a Arc<Storage>, mut queue: Held<'a, Queue>) {
     if let Some(job) = queue.take_write(Instant::now()) {
-        queue = run(storage, queue, job);
+        drop(run(storage, queue, job));
+        storage.announce();
+        queue = storage.queue.lock();
     }
     help(storage, queue);
 }
 
-/// Does a job with the queue unlocked, and leaves the next to another thread.
+/// Does a job with the queue unlocked, and leaves the next to another thread. The caller announces its news.
 fn run<'a>(storage: &'a Arc<Storage>, mut queue: Held<Queue>, job: Job) -> Held<'a, Queue> {
     if !matches!(job, Job::Tidy) {
         // That is what notices if this job hangs.
@@ -126,12 +129,20 @@ fn work(storage: &Arc<Storage>) {
         if let Some(job) = queue.take_job(now) {
             queue = run(storage, queue, job);
             last_job = Instant::now();
+            let is_free = queue.next_due(last_job).is_none_or(|due| due > last_job);
+            drop(queue);
+            storage.announce_to(
+                (storage.borrower.get().filter(|_| is_free)).unwrap_or(&storage.notify),
+            );
+            queue = storage.queue.lock();
             continue;
         }
         let watch = queue.next_due(now).filter(|due| !queue.roll.looks_by(*due));
         let spare_until = Some(last_job + TIDY_PERIOD).filter(|until| *until > now);
         // In a trickle of writes, this spares the wake-up that would set the next batch's timer.
-        let lingered = Some(last_job + LINGER).filter(|at| *at > now && !queue.roll.looks_by(*at));
+        let trickles = (queue.backlog.lingered_at).is_some_and(|at| last_job < at + LINGER);
+        let lingered =
+            Some(last_job + LINGER).filter(|at| trickles && *at > now && !queue.roll.looks_by(*at));
         let until = [watch, spare_until, lingered].into_iter().flatten().min();
         if until.is_none() && !queue.roll.sleepers.is_empty() {
             break;

@@ -15,6 +15,7 @@ pub mod stall;
 pub mod volume;
 
 use std::sync::Arc;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
@@ -33,6 +34,7 @@ use crate::options::Options;
 use crate::queue::era::Era;
 use crate::queue::seat::Part;
 use crate::queue::{Queue, TIDY_PERIOD};
+use crate::read::neighbourhood::ReadsAhead;
 
 /// Free space is reported when it changes by this fraction, which the overhead's share covers.
 const REPORTED_SHARE: u64 = 256;
@@ -91,11 +93,12 @@ pub struct Storage {
     pub pool: Pool,
     /// The threads that read for others, and those that ask for the free space.
     pub readers: Errands,
-    /// Each of those that is reading ahead for nobody has a clone.
-    pub reads_ahead: Arc<()>,
+    pub reads_ahead: Arc<ReadsAhead>,
     pub gauges: Errands,
     pub stuck: Stuck,
     pub notify: Box<dyn Fn() + Send + Sync>,
+    /// See [`crate::Store::lend_threads`].
+    pub borrower: OnceLock<Box<dyn Fn() + Send + Sync>>,
     pub next_segment: AtomicU64,
     /// An operator's acceptance has been taken, and is not yet known to be [stored](crate::Acceptance::settle).
     pub owes_acceptance: AtomicBool,
@@ -150,6 +153,10 @@ impl Storage {
     /// Notifies the owner of what was posted, and of the free space if that has changed much. Call
     /// it with no lock held.
     pub fn announce(&self) {
+        self.announce_to(&self.notify);
+    }
+
+    pub fn announce_to(&self, notify: &dyn Fn()) {
         let (free, reserve) = (self.free_bytes(), self.reserve_bytes());
         let mut outbox = self.outbox.lock();
         let differs = |new: u64, old: u64, share| new.abs_diff(old) > new.min(old) / share;
@@ -164,7 +171,7 @@ impl Storage {
         let news = !outbox.events.is_empty();
         drop(outbox);
         if news && !self.notified.swap(true, SeqCst) && !self.stopped.load(Relaxed) {
-            (self.notify)();
+            notify();
         }
     }
 

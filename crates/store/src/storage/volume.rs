@@ -9,7 +9,7 @@ use crate::directory::watch::Watch;
 use crate::disk::Disk;
 use crate::latch::Latch;
 use crate::options::Options;
-use crate::segment::lane::Way;
+use crate::segment::way::Way;
 use crate::storage::doubt::Doubts;
 use crate::storage::removal::Leave;
 

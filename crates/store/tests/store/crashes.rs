@@ -16,6 +16,9 @@ use crate::{Flow, Host, run_seeds};
 /// Some crash has left a segment in a reused file.
 static HAS_REUSED: AtomicBool = AtomicBool::new(false);
 
+/// Some crash has come after zeros were added to a primed one.
+static HAS_PRIMED: AtomicBool = AtomicBool::new(false);
+
 type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// One version of a flow. Its stamp is unique, so a discarded one cannot pass for its successor.
@@ -110,6 +113,19 @@ impl Model {
                     host.append(version.flow, range);
                 }
             }
+        }
+    }
+
+    /// Saves small flows one by one, which has segments primed for them.
+    fn trickle(&mut self, host: &mut Host, rng: &mut Rng) {
+        let ticket = Flow::new(9, 0, 0).key.ticket;
+        host.store.discard(ticket);
+        self.discard(ticket, |key| key.ticket == ticket);
+        for index in 0..rng.u32(..60) {
+            let mut flow = Flow::new(9, index, rng.u64(1..100_000));
+            flow.meta.stamp = Stamp::Quiet(rng.u64(..));
+            (self.versions).push(Version::new(flow, 0, self.changes(), rng));
+            host.save(flow);
         }
     }
 
@@ -240,14 +256,17 @@ impl Version {
     }
 }
 
-fn run(seed: u64, largest_record: usize) {
+fn run(seed: u64, largest_record: usize, are_devices: bool) {
     let rng = &mut Rng::with_seed(seed);
     let disks: Vec<_> = (0..[1, 1, 2, 3][seed as usize / 4 % 4])
-        .map(|_| MemoryDisk::default())
+        .map(|_| match are_devices {
+            true => MemoryDisk::device(),
+            false => MemoryDisk::default(),
+        })
         .collect();
     let set_fuses = |fuse| disks.iter().for_each(|disk| disk.state().fuse = fuse);
     let options = Options {
-        segment_bytes: 1 << rng.u32(12..20),
+        segment_bytes: 1 << (rng.u32(12..20) + 5 * u32::from(are_devices)),
         ..Options::default()
     };
     let mut model = Model {
@@ -273,6 +292,9 @@ fn run(seed: u64, largest_record: usize) {
         if boot == 6 && seed.is_multiple_of(3) {
             model.pile_up(&mut host, &disks, rng);
         }
+        if are_devices {
+            model.trickle(&mut host, rng);
+        }
         for _ in 0..rng.u32(..300) {
             model.step(&mut host, rng);
             if host.has_given_up() {
@@ -286,6 +308,7 @@ fn run(seed: u64, largest_record: usize) {
             disks.iter().any(|disk| disk.has_reused("segment-")),
             Relaxed,
         );
+        HAS_PRIMED.fetch_or(disks.iter().any(|it| it.state().zero_writes > 0), Relaxed);
         let cut = rng.bool();
         for disk in &disks {
             if cut {
@@ -299,11 +322,17 @@ fn run(seed: u64, largest_record: usize) {
 
 #[test]
 fn nothing_reported_is_lost_and_nothing_discarded_returns() {
-    run_seeds(60, |seed| run(seed, 60_000));
+    run_seeds(60, |seed| run(seed, 60_000, false));
     assert!(HAS_REUSED.load(Relaxed));
 }
 
 #[test]
 fn nothing_reported_is_lost_where_the_journal_is_large_enough_for_drafts() {
-    run_seeds(16, |seed| run(seed, 1_500_000));
+    run_seeds(16, |seed| run(seed, 1_500_000, false));
+}
+
+#[test]
+fn nothing_reported_is_lost_on_devices_whose_segments_are_primed() {
+    run_seeds(32, |seed| run(seed, 60_000, true));
+    assert!(HAS_PRIMED.load(Relaxed));
 }

@@ -246,8 +246,8 @@ fn a_bad_sector_is_blamed_on_the_flow_that_lies_on_it() {
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
     let flows = [0, 1, 2].map(|index| Flow::new(1, index, 20_000));
-    flows.iter().for_each(|flow| host.append(*flow, 0..20_000));
-    host.wait_for_pieces();
+    // One by one, or two writers could put them in different segments.
+    flows.iter().for_each(|flow| host.save(*flow));
     disk.state().bad_sector = Some(30_000);
     let spans = flows.map(|flow| Span {
         key: flow.key,
@@ -358,7 +358,6 @@ fn a_wiped_header_costs_no_frame_after_it() {
 
 /// Releases before 0.5.0 numbered their segments from 0.
 #[test]
-#[should_panic(expected = "the sound frame is not found")] // Expected to fail
 fn a_wiped_header_costs_no_later_frame_in_a_segment_with_a_low_number() {
     let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
     let disk = MemoryDisk::default();
@@ -373,8 +372,8 @@ fn a_wiped_header_costs_no_later_frame_in_a_segment_with_a_low_number() {
 }
 
 /// Releases before 0.5.0 numbered their segments from 0, and no start may search those.
-fn rewrite_low_segment() -> (MemoryDisk, [Flow; 3]) {
-    let flows = [0, 1, 2].map(|index| Flow::new(1, index, 100));
+fn rewrite_low_segment(length: u64) -> (MemoryDisk, [Flow; 3]) {
+    let flows = [0, 1, 2].map(|index| Flow::new(1, index, length));
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
     flows.iter().for_each(|&flow| host.save(flow));
@@ -395,29 +394,61 @@ fn rewrite_low_segment() -> (MemoryDisk, [Flow; 3]) {
 
 #[test]
 fn a_segment_with_a_low_number_is_rewritten_under_a_random_one() {
-    let (disk, flows) = rewrite_low_segment();
+    let (disk, flows) = rewrite_low_segment(100);
     let host = Host::on(&disk, random_numbers());
     assert!(flows.iter().all(|&flow| host.serves(flow)));
 }
 
 #[test]
-#[should_panic(expected = "other flows are lost")] // Expected to fail
-fn a_wiped_header_in_a_rewritten_segment_costs_one_flow() {
-    let (disk, flows) = rewrite_low_segment();
-    let is_written = |it: &String| it.starts_with("segment-") && !disk.contents(it).is_empty();
-    let rewritten = disk.files().into_iter().find(is_written).unwrap();
-    disk.edit(&rewritten, |bytes| bytes[..512].fill(0));
-    let host = Host::on(&disk, random_numbers());
-    let served = flows.iter().filter(|&&flow| host.serves(flow)).count();
-    let bytes = disk.contents(&rewritten);
-    let left = bytes
-        .chunks(BLOCK)
-        .filter(|it| it.starts_with(b"Tagflow1"))
-        .count();
-    assert!(
-        served >= 2,
-        "other flows are lost: {served} served, {left} headers left"
-    );
+fn a_wiped_header_in_a_rewritten_segment_costs_only_the_flows_whose_bytes_were_wiped() {
+    for (length, wiped, expected) in [
+        (100, 48, [true, true, true]),
+        (100, 148, [false, true, true]),
+        (464, 512, [false, true, true]),
+        (3_000, BLOCK, [false, false, true]),
+    ] {
+        let (disk, flows) = rewrite_low_segment(length);
+        let is_written = |it: &String| it.starts_with("segment-") && !disk.contents(it).is_empty();
+        let rewritten = disk.files().into_iter().find(is_written).unwrap();
+        disk.edit(&rewritten, |bytes| bytes[..wiped].fill(0));
+        for _ in 0..2 {
+            let host = Host::on(&disk, random_numbers());
+            assert_eq!(
+                flows.map(|it| host.serves(it)),
+                expected,
+                "{length} {wiped}"
+            );
+        }
+    }
+}
+
+/// Each flow is saved in two pieces, and the first frame has one of each.
+#[test]
+fn a_wiped_header_costs_no_flow_that_shares_its_frame() {
+    let numberings: [(fn() -> Options, _); 2] = [
+        (Options::default, SEGMENT),
+        (random_numbers, RANDOM_SEGMENT),
+    ];
+    for ((options, segment), fill) in numberings.into_iter().flat_map(|it| [(it, 0), (it, 0xa5)]) {
+        let flows = [0, 1, 2].map(|index| Flow::new(1, index, 5_000));
+        let disk = MemoryDisk::default();
+        let mut host = Host::on(&disk, options());
+        for range in [0..2_000, 2_000..5_000] {
+            flows
+                .iter()
+                .for_each(|&flow| host.append(flow, range.clone()));
+            host.wait_for_pieces();
+        }
+        drop(host);
+        disk.lose_journal();
+        disk.edit(segment, |bytes| bytes[..512].fill(fill));
+        let host = Host::on(&disk, random_numbers());
+        assert_eq!(
+            flows.iter().filter(|&&it| host.serves(it)).count(),
+            2,
+            "{segment} {fill}"
+        );
+    }
 }
 
 /// Damages the first of three frames' header, releases the second, and loses the journal. Says which are then served.

@@ -13,6 +13,7 @@ mod layers;
 mod memory;
 mod missing;
 mod ordering;
+mod primed;
 mod recent;
 mod removal;
 mod returns;

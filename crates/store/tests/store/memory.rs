@@ -1,6 +1,6 @@
 //! A disk in memory that loses power, fails syncs and fills up as unkindly as a real one may.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -102,6 +102,15 @@ pub struct State {
     pub errno: Option<Errno>,
     /// How long each block of a segment takes to write.
     pub block_time: std::time::Duration,
+    /// How many writes to segments have been of zeros alone, and how many of a frame that took new blocks.
+    pub zero_writes: u32,
+    pub appended_frames: u32,
+    /// The blocks of files that have been written, and how many a journal's frame was the first to write.
+    written: BTreeSet<(usize, usize)>,
+    pub unwritten_journal_blocks: u32,
+    /// Writes of so many bytes or more to a segment wait until syncs are next held or let go, and so many are waiting.
+    pub holds_writes_from: Option<usize>,
+    pub held_writes: u32,
     /// How long each read takes.
     pub read_time: std::time::Duration,
 }
@@ -190,10 +199,15 @@ pub fn has_frame_of(image: &Image, bytes: &[u8]) -> bool {
     blocks.any(|block| block[48..80] == bytes[..32])
 }
 
+/// With whether it passes for a device that is written directly.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<(Mutex<State>, Condvar)>);
+pub struct MemoryDisk(Arc<(Mutex<State>, Condvar)>, bool);
 
 impl MemoryDisk {
+    pub fn device() -> Self {
+        Self(Arc::default(), true)
+    }
+
     /// The names of its files, but for the empty one that notes how far the journal has come.
     pub fn files(&self) -> Vec<String> {
         let mut names = self.list().unwrap();
@@ -242,6 +256,7 @@ impl MemoryDisk {
     pub fn hold_syncs(&self, prefix: Option<&'static str>) {
         let mut state = self.state();
         (state.held, state.opening_is_held, state.hangs) = (prefix, false, false);
+        state.holds_writes_from = None;
         self.0.1.notify_all();
     }
 
@@ -393,7 +408,7 @@ impl Disk for MemoryDisk {
     }
 
     fn is_direct(&self) -> bool {
-        false
+        self.1
     }
 }
 
@@ -449,6 +464,15 @@ impl File for MemoryFile {
             std::thread::sleep(block_time * (bytes.len() / BLOCK) as u32);
         }
         let mut state = self.disk.state();
+        let is_held = |state: &mut State| {
+            is_hit(&self.name, "segment")
+                && state
+                    .holds_writes_from
+                    .is_some_and(|least| bytes.len() >= least)
+        };
+        state.held_writes += 1;
+        self.disk.0.1.wait_while(&mut state, is_held);
+        state.held_writes -= 1;
         state.step()?;
         if state.journal_is_full && is_hit(&self.name, "journal") {
             return Err(Errno::NOSPC.into());
@@ -457,7 +481,18 @@ impl File for MemoryFile {
         if state.cannot_overwrite && overwrites && is_hit(&self.name, "segment") {
             return Err(Errno::NOSPC.into());
         }
+        let extends = end > state.files[self.number].cached.len();
         state.allocate(self.number, start, end)?;
+        if is_hit(&self.name, "segment") {
+            state.zero_writes += u32::from(bytes.iter().all(|byte| *byte == 0));
+            state.appended_frames += u32::from(extends && bytes.starts_with(b"Tagflow1"));
+        } else {
+            for block in start / BLOCK..end / BLOCK {
+                let is_first = state.written.insert((self.number, block));
+                state.unwritten_journal_blocks +=
+                    u32::from(is_first && bytes.starts_with(b"Tagflow1"));
+            }
+        }
         state.files[self.number].cached[start..end].copy_from_slice(bytes);
         Ok(())
     }

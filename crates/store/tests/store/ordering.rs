@@ -235,3 +235,47 @@ fn bulk_goes_on_beside_a_record_that_never_ends() {
     });
     disk.hold_syncs(None);
 }
+
+#[test]
+fn at_a_device_a_better_bulk_coflow_needs_no_writer_of_a_worse_one() {
+    let disk = MemoryDisk::device();
+    let (mut host, _) = behind_a_giant(&disk);
+    eventually("the giant has its writers", || disk.state().holding >= 3);
+    disk.state().holds_left = Some(0);
+    let middling = Flow::new(2, 0, 12 << 20);
+    host.append(middling, 0..12 << 20);
+    host.wait(|host| host.whole.iter().any(|(key, _)| *key == middling.key));
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+    host.assert_holds(middling);
+}
+
+#[test]
+fn at_a_device_a_worse_coflow_goes_on_beside_two_better_writes_that_hang() {
+    let disk = MemoryDisk::device();
+    let mut host = Host::on(&disk, Options::default());
+    let (better, worse) = (Flow::new(1, 0, 20 << 20), Flow::new(2, 0, 30 << 20));
+    disk.state().holds_writes_from = Some(400_000);
+    host.append(better, 0..2 << 20);
+    eventually("two hang", || disk.state().held_writes >= 2);
+    // The next writes pass, and those that wait are not woken.
+    disk.state().holds_writes_from = Some(usize::MAX);
+    host.append(worse, 0..4 << 20);
+    host.wait(|host| host.saved.iter().any(|piece| piece.key == worse.key));
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+}
+
+#[test]
+fn a_large_read_goes_on_beside_a_record_that_never_ends() {
+    let disk = MemoryDisk::device();
+    let flow = Flow::new(1, 0, 9 << 20);
+    Host::on(&disk, Options::default()).save(flow);
+    let host = Host::on(&disk, Options::default());
+    disk.hold_syncs(Some("journal"));
+    host.store.persist(b"key".into(), None, Some(0));
+    host.store.commit();
+    eventually("it is held", || disk.state().holding == 1);
+    host.assert_holds(flow);
+    disk.hold_syncs(None);
+}

@@ -100,19 +100,22 @@ fn released_bytes_that_imitate_the_next_segments_frames_never_pass_for_them() {
 
 #[test]
 fn a_flows_bytes_pass_for_no_frame_behind_a_lost_header_if_the_number_can_be_guessed() {
-    let (disk, flow) = (MemoryDisk::default(), ballast());
-    let options = Options {
-        first_segment: 1,
-        ..options()
-    };
-    let mut host = Host::on(&disk, options.clone());
-    host.appended_bytes += 100_000;
-    host.store.append(flow.piece(0..100_000), &imitations());
-    host.wait_for_pieces();
-    drop(host);
-    disk.lose_journal();
-    disk.edit("segment-00000001", |file| file[..512].fill(0));
-    assert_eq!(Host::on(&disk, options).found.flows, []);
+    // The shorter wipe leaves the table of the first imitation, which fits the frame as well as its own.
+    for wiped in [48, 512] {
+        let (disk, flow) = (MemoryDisk::default(), ballast());
+        let options = Options {
+            first_segment: 1,
+            ..options()
+        };
+        let mut host = Host::on(&disk, options.clone());
+        host.appended_bytes += 100_000;
+        host.store.append(flow.piece(0..100_000), &imitations());
+        host.wait_for_pieces();
+        drop(host);
+        disk.lose_journal();
+        disk.edit("segment-00000001", |file| file[..wiped].fill(0));
+        assert_eq!(Host::on(&disk, options).found.flows, []);
+    }
 }
 
 #[test]

@@ -25,6 +25,41 @@ fn a_discard_takes_the_pieces_appended_before_it_whenever_they_are_handed_over()
 }
 
 #[test]
+fn a_lent_thread_that_stays_away_holds_up_no_job() {
+    use std::sync::mpsc::channel;
+
+    let host = Host::on(&MemoryDisk::default(), Options::default());
+    let ((lend, lent), (_until_the_end, end)) = (channel(), channel::<()>());
+    let end = std::sync::Mutex::new(Some(end));
+    host.store.lend_threads(move || {
+        let end = end.lock().unwrap().take();
+        let _ = lend.send(());
+        let _ = end.map(|end| end.recv());
+    });
+    let (mut tokens, mut is_away) = (0, false);
+    // A thread that has another job to do only notifies.
+    while !is_away {
+        assert!(tokens < 1_000, "no thread is lent");
+        host.store.poll();
+        host.store.persist("key".into(), None, Some(tokens));
+        host.store.commit();
+        is_away = lent.recv_timeout(Duration::from_millis(50)).is_ok();
+        tokens += 1;
+    }
+    host.store.persist("key".into(), None, Some(tokens));
+    host.store.commit();
+    let began = std::time::Instant::now();
+    let is_last = |it: &Event| matches!(it, Event::Persisted(token) if *token == tokens);
+    while !host.store.poll().iter().any(is_last) {
+        assert!(
+            began.elapsed() < PATIENCE,
+            "the record waits for that thread"
+        );
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
 fn a_late_piece_does_not_bring_a_released_coflow_back() {
     let mut host = Host::on(&MemoryDisk::default(), Options::default());
     let (gone, bytes) = (Flow::new(1, 0, 20), [0; 20]);

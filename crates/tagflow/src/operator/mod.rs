@@ -10,6 +10,7 @@ pub mod leave;
 pub mod list;
 pub mod rekey;
 pub mod reload;
+pub mod rescue;
 pub mod restore;
 pub mod token;
 pub mod top;

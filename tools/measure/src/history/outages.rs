@@ -123,6 +123,13 @@ impl Outages {
         self.all.iter().map(felt_ms).sum()
     }
 
+    /// Whether `host` was down, or cut off from any other, during some of `span`.
+    pub fn is_felt_within(&self, host: Host, span: Range<f64>) -> bool {
+        let overlaps =
+            |it: &Outage| it.start_ms <= span.end && it.end_ms.is_none_or(|end| end >= span.start);
+        self.touching(|other| other == host).any(overlaps)
+    }
+
     /// For how much of `span` even the best third host could not relay between two others.
     fn no_way_round_ms(&self, one: Host, other: Host, span: Range<f64>) -> f64 {
         let unusable_ms = |via| {

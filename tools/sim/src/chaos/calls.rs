@@ -1,5 +1,7 @@
 //! Makes the jobs' calls, repeats them at other hosts, and records the answers.
 
+use std::collections::BTreeSet;
+
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
     Caller, Code, Error, HolderState, Holdup, Location, Request, RequestId, Response, Status,
@@ -221,7 +223,9 @@ impl Chaos<'_> {
             coflow: job.id,
             caller: Caller {
                 spare_copies: job.spare_copies,
+                spares: job.routes.as_ref().map(|it| it.spares.clone()),
                 allows_unbound: allows_unbound(number),
+                seals: (job.sealed_by == Some(ask)).then_some(true),
                 ..Caller::default()
             },
             call: job.call(number, ask),
@@ -233,7 +237,11 @@ impl Chaos<'_> {
         );
         self.calls.insert(id, call);
         // A loan waits for the verdict, and the job seals only once this read has ended.
-        if self.jobs[number].whole || self.jobs[number].phase != Phase::Rerouting {
+        let has_moved = self.jobs[number]
+            .routes
+            .as_ref()
+            .is_some_and(|it| it.has_moved);
+        if self.jobs[number].whole || self.jobs[number].phase != Phase::Rerouting || has_moved {
             self.perhaps_borrow(world, (host, id), &mut request);
         }
         world.input(host, Input::Request(id, Box::new(request)));
@@ -312,7 +320,7 @@ impl Chaos<'_> {
             return self.reply_to_stream(world, id, response);
         };
         let job = &self.jobs[call.job];
-        let is_new = job.welcome && job.id == job.id.as_issued();
+        let is_new = job.welcome && job.id.is_issued();
         if self.is_withheld(
             world,
             (call.job as Coflow, job.id, job.ticket),
@@ -402,7 +410,14 @@ impl Chaos<'_> {
                     *at <= call.made && (error.code == Code::DataLost || **failure == *error);
                 holders.find(|&it| is_denial && it == call.host)
             }
-            _ => holders.find(|_| error.code == Code::DataLost),
+            // An old disk's copy may have lost all that could prove it, which the error then says.
+            _ => holders.find(|it| {
+                let is_unprovable = error.message.contains(&format!(
+                    "host {it} has a copy of the flow that may not be the verdict's"
+                )) && self.saved.came_back_with(*it, job.ticket, flow)
+                    && job.files[job.entry_of(flow)].version > 0;
+                error.code == Code::DataLost && !is_unprovable
+            }),
         }
     }
 
@@ -428,7 +443,14 @@ impl Chaos<'_> {
             }
             Response::Error(error) if matches!(error.code, Code::NotFound | Code::Expired) => true,
             // Its ID is unused, and over a day ahead of the keepers' clocks.
-            Response::Error(error) if error.code == Code::BadManifest && self.wild_clocks => true,
+            Response::Error(error)
+                if error.code == Code::BadManifest
+                    && self.wild_clocks
+                    && self.jobs[call.job].ticket.is_none()
+                    && error.message.contains("over a day ahead") =>
+            {
+                true
+            }
             Response::Error(error)
                 if matches!(error.code, Code::Unavailable | Code::Overloaded) =>
             {
@@ -452,6 +474,14 @@ impl Chaos<'_> {
             return self.wrong(now, call, "a release that no one asked for".into());
         }
         let job = &mut self.jobs[call.job];
+        let is_named = |host| {
+            job.stage.receivers.iter().any(|it| it.host == host) || job.formers.contains(&host)
+        };
+        match job.routes.as_mut().map(|it| it.check(&status, is_named)) {
+            Some(Err(answer)) => return self.wrong(now, call, answer),
+            None if status.moved.is_some() => return self.wrong(now, call, "spares".into()),
+            _ => {}
+        }
         self.recorder.admitted(now, coflow, host, status.ticket);
         (job.admitted, job.ticket) = (true, Some(status.ticket));
         job.released |= status.released;
@@ -463,7 +493,7 @@ impl Chaos<'_> {
         job.lacks_room = (status.holdups.iter()).any(|holdup| holdup.1 == Holdup::NoRoom)
             || holders.any(|it| it.state == HolderState::Blocked);
         let part = match call.ask {
-            Ask::Submit if job.whole => job.batches.first_mut(),
+            Ask::Submit if job.submits_batch => job.batches.first_mut(),
             Ask::Add(part) => job.batches.get_mut(part),
             _ => None,
         };
@@ -568,9 +598,25 @@ impl Chaos<'_> {
         true
     }
 
+    /// Whether this refuses a client's own ID for releases that fast clocks have dated later, which is a known
+    /// issue. It takes more of those than a recall brings.
+    fn may_be_forgotten(&self, number: usize, error: &Error) -> bool {
+        let id = self.jobs[number].id;
+        let jobs = self.jobs.iter().filter(|it| it.released).map(|it| it.id);
+        let ids = BTreeSet::from_iter(jobs.chain(self.streams.released_ids()));
+        let is_later =
+            |it: &CoflowId| it.created_ms() > id.created_ms() + self.limits.retention / MILLISECOND;
+        error.code == Code::Conflict
+            && error.message.contains("releases with later dates")
+            && !id.is_issued()
+            && ids.into_iter().filter(is_later).count() > self.limits.max_tombstones.div_ceil(64)
+    }
+
     fn error(&mut self, now: Nanos, call: &Pending, error: Error) -> bool {
         let (coflow, host) = (call.job as Coflow, call.host);
         let names_leaver = self.names_leaver(&error);
+        let is_handed_over = self.is_handed_over(call.job, &error);
+        let may_be_forgotten = self.may_be_forgotten(call.job, &error);
         let job = &mut self.jobs[call.job];
 
         let event = match (error.code, call.ask) {
@@ -590,8 +636,18 @@ impl Chaos<'_> {
                 return false;
             }
             (Code::Decided, Ask::Reroute) => return true,
+            (_, Ask::Reroute) if is_handed_over => return true,
+            (Code::Conflict, Ask::Reroute)
+                if job.routes.is_some() && error.message.contains("cannot go back") =>
+            {
+                return true;
+            }
             (Code::WrongHost, Ask::Read(id)) if call.host != job.receiver_of(id) => return false,
             (Code::WrongHost, Ask::Read(_)) if job.may_be_rerouted() => return true,
+            (_, Ask::Submit) if may_be_forgotten && !call.after_admission => {
+                job.refusal = Some(error.message);
+                return true;
+            }
             (Code::Conflict, _) if job.rival.is_none() || job.admitted => {
                 return self.wrong(now, call, error.message);
             }
@@ -668,15 +724,16 @@ impl Chaos<'_> {
         let limit = |id, call: &Pending| match &self.jobs[call.job] {
             // Work that names a host which has already stopped waits for it as for any silent one.
             job if job.verdict.is_none()
-                && self.names_stopped_host(
-                    job,
-                    matches!(call.ask, Ask::Submit | Ask::Add(_) | Ask::Reroute),
-                ) =>
+                && (self.names_stopped_host(job)
+                    || self.awaits_stopped_sender(call.job, call.ask)) =>
             {
                 LONGEST_WAIT + self.limits.host_timeout
             }
-            // Hosts may refuse a second copy for the host timeout.
-            job if job.lacks_room && job.spare_copies > 0 && job.verdict.is_none() => {
+            // Hosts may refuse a second copy for the host timeout, and a coflow with spares waits as long.
+            job if job.lacks_room
+                && (job.spare_copies > 0 || job.routes.is_some())
+                && job.verdict.is_none() =>
+            {
                 LONGEST_WAIT_FOR_ROOM + self.limits.host_timeout
             }
             // So does a read that needs a source on such a host.

@@ -8,7 +8,8 @@ use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::request::{Code, Error};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND, Nanos};
 
-use super::job::Job;
+use super::binding::allows_unbound;
+use super::job::{Ask, Job};
 use super::{Alarm, Chaos};
 use crate::world::{Input, World};
 
@@ -58,13 +59,24 @@ impl Chaos<'_> {
         self.leavers.values().any(|it| it.stage != Stage::Stopped)
     }
 
-    /// Whether the job may have given work to a host after that had been let go, if need be by a call that `is_unanswered`.
-    pub(super) fn names_stopped_host(&self, job: &Job, is_unanswered: bool) -> bool {
-        let is_late = |it: &Leaver| {
-            it.let_go_at
-                .is_some_and(|at| is_unanswered || at <= job.changed_at)
-        };
+    /// Whether the job may have given work to a host after that had been let go.
+    pub(super) fn names_stopped_host(&self, job: &Job) -> bool {
+        let is_late = |it: &Leaver| it.let_go_at.is_some_and(|at| at <= job.changed_at);
         (self.leavers.iter()).any(|(&host, it)| job.names(host) && is_late(it))
+    }
+
+    /// Whether this call of the job waits for the sums of a sender that has been let go.
+    pub(super) fn awaits_stopped_sender(&self, number: usize, ask: Ask) -> bool {
+        let job = &self.jobs[number];
+        let stand_ins = job.attempt.iter().flat_map(|it| &it.senders).map(|it| it.1);
+        let mut senders = job
+            .senders
+            .iter()
+            .copied()
+            .chain(stand_ins.filter(|_| ask == Ask::Reroute));
+        matches!(ask, Ask::Submit | Ask::Add(_) | Ask::Reroute)
+            && !allows_unbound(number)
+            && senders.any(|host| self.was_let_go(host))
     }
 
     /// Whether a holder may have lost the flow, whose sender has been let go.
@@ -110,6 +122,7 @@ impl Chaos<'_> {
                 self.trace(world, host, format_args!("is to leave"));
                 self.operator.unsettle(world.now);
                 world.input(host, Input::Drain(true));
+                self.operator.moved.insert(host);
                 world.input(host, Input::Move(true));
                 stage
             }

@@ -21,6 +21,7 @@ mod reroutes;
 mod room;
 mod saved;
 mod soak;
+mod spares;
 mod streams;
 mod waits;
 
@@ -55,6 +56,7 @@ pub use lost_quorums::SEEDS_WITH_LOST_QUORUMS;
 use operator::{Operator, Task};
 use recorder::Recorder;
 pub use soak::{Totals, small_case, soak};
+pub use spares::FIRST_SEED_WITH_SPARES;
 pub use streams::FIRST_SEED_WITH_STREAMS;
 use streams::{FIRST_STREAM, Streams};
 
@@ -79,6 +81,8 @@ pub struct Run {
     shares: (f64, f64),
     /// How many independent batches were saved, and how many dropped.
     fates: [u64; 2],
+    /// How many coflows were said to have used spares.
+    diverted: u64,
     longest_wait_ms: f64,
     queue_wait: Nanos,
 }
@@ -141,6 +145,7 @@ struct Chaos<'a> {
     /// Its seed is one that may draw leavers, ailing disks and holds.
     has_leavers: bool,
     has_rewrites: bool,
+    has_spares: bool,
     leavers: BTreeMap<HostId, leavers::Leaver>,
     loss: Option<lost_quorums::Loss>,
     streams: Streams<'a>,
@@ -209,6 +214,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         loads: room::Loads::new(),
         has_leavers,
         has_rewrites: false,
+        has_spares: options.seed >= FIRST_SEED_WITH_SPARES,
         leavers: BTreeMap::new(),
         loss: None,
         streams: Streams::default(),
@@ -234,11 +240,17 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         chaos.plan_loss(&mut world, nanos(workload.span_ms()));
     }
     chaos.hire(&mut world, workload, second_act);
+    if options.seed >= job::FIRST_SEED_WITH_JOINED_CALLS {
+        (chaos.jobs.iter_mut()).for_each(|job| job.perhaps_join_calls(&mut habits));
+    }
     if has_holders {
         chaos.plan_holders(&world);
         if options.seed >= FIRST_SEED_WITH_STREAMS {
             chaos.hire_streams(&mut world, workload);
         }
+    }
+    if chaos.has_spares {
+        chaos.plan_spares();
     }
     // Reroutes fail or finish many coflows that would otherwise wait for a fault to end.
     let reroutes = Rng::with_seed(options.seed.rotate_left(24)).bool();
@@ -493,13 +505,7 @@ impl<'a> Chaos<'a> {
         let file = job.file_on(host, entry);
         // A host would wait for a late file for ever, so those are only ever rewritten.
         let result = if file.removed && !request.late {
-            let message = "the source is gone".into();
-            Err(Error {
-                code: Code::SourceMissing,
-                message,
-                host: Some(host),
-                retry_after_ms: None,
-            })
+            Err(Error::new(Code::SourceMissing, "the source is gone").at(host))
         } else {
             let doubt = self.doubt(world, &request, (number, entry), file.has_lost_pages);
             doubt.map(|is_doubted| Opened {
@@ -517,6 +523,12 @@ impl<'a> Chaos<'a> {
     /// For how long in all the host has been down, or cut off from any other.
     fn away_ms(&self, now: Nanos, host: HostId) -> f64 {
         (self.recorder.outages).out_of_reach_ms(millis(now), Some(host), |_, _| true)
+    }
+
+    /// Whether the host has been away at some time `since` then, or may be blamed anyway.
+    fn may_be_silent(&self, now: Nanos, host: HostId, since: Nanos) -> bool {
+        (self.recorder.outages).is_felt_within(host, millis(since)..millis(now))
+            || self.away_ms(now, host) >= millis(self.blame_after())
     }
 
     /// A host may be blamed once it has been away for most of its timeout.
@@ -550,6 +562,8 @@ impl<'a> Chaos<'a> {
             (job.waits).longest_ms(stuck_at, job.stage, &self.recorder.outages)
         };
         let longest_wait_ms = self.jobs.iter().map(wait_ms).fold(0.0, f64::max);
+        let routes = self.jobs.iter().flat_map(|it| &it.routes);
+        let diverted = routes.filter(|it| it.has_moved).count() as u64;
         let blame_after = self.blame_after();
         let history = self.recorder.finish(blame_after);
         Run {
@@ -562,6 +576,7 @@ impl<'a> Chaos<'a> {
                 .collect(),
             shares: crate::world::worst_shares(&world.nodes, world.now, link),
             fates: self.streams.fates(),
+            diverted,
             longest_wait_ms,
             queue_wait: crate::world::longest_queue_wait(&world.nodes),
         }
@@ -573,6 +588,9 @@ impl Scenario for Chaos<'_> {
         if !matches!(notice, Notice::Wake(_) | Notice::Written(_)) {
             self.trace(world, host, format_args!("{notice:?}"));
         }
+        if self.has_spares && !matches!(notice, Notice::Wake(_)) {
+            self.follow_spares(world);
+        }
         match notice {
             Notice::Wake(token) => {
                 let alarm = self.alarms.take(token);
@@ -580,6 +598,10 @@ impl Scenario for Chaos<'_> {
             }
             Notice::Reply(id, response) => self.reply(world, id, *response),
             Notice::OpenSource(request) => {
+                let job = self.jobs.get(shuffle::entry_of(&request.source).0);
+                if let Some((loss, job)) = self.loss.as_mut().zip(job) {
+                    loss.note_draft(job.id, request.ticket);
+                }
                 let pause = job::spread(&mut self.rng, 20 * MILLISECOND);
                 self.later(world, pause, Alarm::Source(host, request));
             }
@@ -713,19 +735,34 @@ mod tests {
         assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
     }
 
-    /// The next test has the waits and leftovers.
     #[test]
-    fn a_lost_quorum_gives_no_wrong_answer() {
-        let first = SEEDS_WITH_LOST_QUORUMS.start;
-        let is_wrong = |it: &&Violation| !matches!(it.promise, Promise::P4 | Promise::Baseline);
+    fn faults_break_no_promise_of_coflows_with_spares() {
+        let first = FIRST_SEED_WITH_SPARES;
         let tally = soak(first..first + 40, 2, |seed, violations| {
-            assert_eq!(violations.iter().find(is_wrong), None, "seed {seed}");
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(tally.diverted > 0 && tally.reads > 0, "{tally:?}");
+    }
+
+    #[test]
+    fn faults_break_no_promise_of_batches_that_open_or_seal() {
+        let first = job::FIRST_SEED_WITH_JOINED_CALLS;
+        let tally = soak(first..first + 20, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
         });
         assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
     }
 
     #[test]
-    #[should_panic(expected = "after a lost quorum")] // Expected to fail
+    fn a_lost_quorum_breaks_no_promise() {
+        let first = SEEDS_WITH_LOST_QUORUMS.start;
+        let tally = soak(first..first + 40, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
+    }
+
+    #[test]
     fn a_lost_quorum_leaves_no_call_waiting_and_nothing_behind() {
         for seed in [22, 82, 167, 179, 208, 242] {
             let (workload, options) = small_case(SEEDS_WITH_LOST_QUORUMS.start + seed);
@@ -791,8 +828,9 @@ mod tests {
 
     #[test]
     fn a_slow_disk_is_a_wait_though_no_link_is_busy() {
+        // A wait counts from the client's answer, which slow syncs delay too. So one source comes well after that.
         let text = r#"{"hosts": 6, "link_gbps": 0.1}
-            {"id": "s", "arrival_ms": 0, "senders": [[0, 1, 0], [1, 1, 3000]], "receivers": [[2, 2000]]}"#;
+            {"id": "s", "arrival_ms": 0, "senders": [[0, 1, 0], [1, 1, 30000]], "receivers": [[2, 2000]]}"#;
         let workload = Workload::parse(text).unwrap();
         let waits_ms = |sync_ms| {
             let of_seed = |seed| {

@@ -70,6 +70,10 @@ pub struct Operator {
     /// The latest chain that any host has had, and the hosts that have lost state and not caught up.
     pub chain: Arc<Chain>,
     pub behind: BTreeSet<HostId>,
+    /// Those of them that have gone back to old records with no mark.
+    pub unmarked: BTreeSet<HostId>,
+    /// Those that have ever been told to move their flows.
+    pub moved: BTreeSet<HostId>,
 }
 
 impl Operator {
@@ -175,6 +179,8 @@ impl Operator {
             removed: BTreeSet::new(),
             chain: setup.first.clone(),
             behind: BTreeSet::new(),
+            unmarked: BTreeSet::new(),
+            moved: BTreeSet::new(),
         }
     }
 
@@ -200,6 +206,7 @@ impl Operator {
                 && host.stats().handovers_left == 0
             {
                 self.behind.remove(&node.id);
+                self.unmarked.remove(&node.id);
             }
         }
     }
@@ -313,6 +320,7 @@ impl Chaos<'_> {
 
     pub(super) fn set_moving(&mut self, world: &mut World, host: HostId, is_moving: bool) {
         self.trace(world, host, format_args!("moves its flows: {is_moving}"));
+        self.operator.moved.extend(is_moving.then_some(host));
         world.input(host, Input::Drain(is_moving));
         world.input(host, Input::Move(is_moving));
     }
@@ -373,6 +381,9 @@ impl Chaos<'_> {
         let spare = rng.choice(Vec::from_iter(
             operator.joined.iter().copied().filter(is_up),
         ));
+        let may_destroy = operator.destroys
+            && !operator.has_destroyed
+            && spare.is_some_and(|it| operator.can_spare_state(world, it));
         // Host 0 stays stable, or the chain would refuse to let the last of the others go.
         let voter = (operator.shrinks && operator.first_spare > 1)
             .then(|| rng.host(1..operator.first_spare));
@@ -396,8 +407,9 @@ impl Chaos<'_> {
                     stable,
                 }
             }
-            (0..=1 | 4, Some(host), _) if operator.destroys && !operator.has_destroyed => {
+            (0..=1 | 4, Some(host), _) if may_destroy => {
                 operator.has_destroyed = true;
+                operator.behind.insert(host);
                 Change::Destroyed(host)
             }
             (0..=1 | 4..=5, Some(host), _) => Change::Leave(host),

@@ -19,6 +19,8 @@ pub struct SavedFlows {
     all: BTreeMap<(HostId, u32, FlowId), Saved>,
     /// When each host last lost bytes to a fault, or was stopped with no move.
     pub lost_at: BTreeMap<HostId, Nanos>,
+    /// When each host's disk began to hang, and when it answered.
+    pub hangs: BTreeMap<HostId, (Nanos, Nanos)>,
 }
 
 #[derive(Default)]
@@ -64,6 +66,18 @@ impl SavedFlows {
 
     fn get(&self, coflow: Ticket, flow: FlowId) -> Option<&Saved> {
         self.all.get(&(coflow.host, coflow.salt, flow))
+    }
+
+    /// Whether the host has lost state since it last got the flow, so that any copy there is an old disk's.
+    pub fn came_back_with(&self, host: HostId, coflow: Option<Ticket>, flow: FlowId) -> bool {
+        let got_at = coflow.and_then(|it| self.get(it, flow)?.holders.get(&host));
+        got_at.is_some() && got_at <= self.lost_at.get(&host)
+    }
+
+    /// Those that some host has ever had synced.
+    pub fn flows_of(&self, coflow: Ticket) -> impl Iterator<Item = FlowId> {
+        let its = (self.all.keys()).filter(move |it| (it.0, it.1) == (coflow.host, coflow.salt));
+        its.map(|it| it.2)
     }
 
     /// The hosts that have ever had the flow synced.
@@ -115,11 +129,15 @@ impl Chaos<'_> {
                 Some(job) if !self.jobs[job].is_complete() => self.jobs[job].wanted_until,
                 _ => NEVER,
             };
+            // A write that began before the failure may end only with a hang.
+            let hang = self.saved.hangs.get(&host);
+            let hang = hang.filter(|it| it.0 <= wanted_until.saturating_add(AGE_OF_WORD));
+            let last_write = hang.map_or(0, |it| it.1).max(wanted_until);
             // A leaver's heir gets its copy well after the failure, and does save it.
             let is_late = |&got_at: &Nanos| {
                 got_at + 2 * LONGEST_LAG >= wanted_until
                     && (self.saved.lost_at.contains_key(&host)
-                        || got_at <= wanted_until + AGE_OF_WORD)
+                        || got_at <= last_write.saturating_add(AGE_OF_WORD))
             };
             saved.holders.get(&host).is_some_and(is_late)
         })

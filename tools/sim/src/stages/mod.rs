@@ -9,6 +9,7 @@ mod ledger;
 mod order;
 #[cfg(test)]
 mod racks;
+pub(crate) mod stand_ins;
 
 use std::sync::atomic::Ordering;
 

@@ -137,6 +137,26 @@ fn a_slow_hosts_bytes_count_for_more() {
 }
 
 #[test]
+fn late_senders_of_a_wide_stage_leave_the_window_to_the_others() {
+    let workload = Workload {
+        hosts: 1001,
+        link_gbps: 0.4,
+        stages: vec![even_mesh("wide".into(), 0.0, 1..1001, 0..1, 10_000_000)],
+    };
+    let mix = Mix {
+        late_hosts: NonZeroU16::new(2).map(|every| (every, 200_000_000)),
+        ..Mix::default()
+    };
+    let options = Options {
+        mix,
+        ..Options::default()
+    };
+    // The bytes take 200 ms, and the latest sender's offer and data 400.
+    let took = run(&workload, &options).stages[0].completion_ms;
+    assert!(took < 900.0, "{took} ms");
+}
+
+#[test]
 fn a_tenant_or_a_priority_lets_a_large_stage_keep_half_of_its_links_or_all() {
     let (tenants, urgent_every) = (NonZeroUsize::new(2), NonZeroUsize::new(2));
     for (tenants, urgent_every, expected) in [(tenants, None, 1800.0), (None, urgent_every, 1000.0)]
@@ -403,7 +423,7 @@ fn slow_links_do_not_flood_an_oversubscribed_core() {
 /// pin the figures that the failure prints.
 #[test]
 fn a_seeded_workload_keeps_its_means() {
-    const PINNED_MS: [f64; 5] = [336.0, 389.0, 474.0, 493.0, 564.0];
+    const PINNED_MS: [f64; 5] = [336.0, 389.0, 474.0, 493.0, 580.0];
     let shape = busy_rack();
     let (even, ragged) = (shape.generate(1), shape.generate(1).ragged(1));
     let workloads = [

@@ -21,7 +21,7 @@ const QUEUE_CHUNKS: u64 = 32;
 const GRAY: f64 = 0.1;
 /// There a message waits only for the rest of one batch of data.
 const FAIR_TURN_BYTES: u64 = 64 << 10;
-const DATA_HEADERS: u64 = (ENVELOPE_BYTES + DataHeader::BYTES) as u64;
+const DATA_HEADERS: u64 = transport::DATA_OVERHEAD as u64;
 
 #[derive(Clone, Debug)]
 pub enum Body {
@@ -295,6 +295,7 @@ impl World {
         if hops.0 != Hop::Uplink(host) {
             return self.schedule(host, at, keeper, Action::Cross(hops.1, packet));
         }
+        let at = at + self.setup.mix.lateness(host);
         let rng = &mut self.nodes[self.setup.index_of(host)].rng;
         // Sealing turns a flipped bit into a loss, so the size does not matter.
         let mut copies = self.faults.fate(rng, packet.from, packet.to, 0).arrivals();

@@ -57,7 +57,7 @@ pub fn fault(code: Code, path: &str, cause: impl std::fmt::Display) -> Error {
 
 fn paths_of(source: &Source) -> BTreeSet<String> {
     match source {
-        Source::Extents { extents, .. } => extents.iter().map(|it| it.path.clone()).collect(),
+        Source::Extents { extents, .. } => extents.iter().map(|it| it.path.to_string()).collect(),
         Source::Partitioned { path, index } | Source::Ranges { path, index, .. } => {
             [path.clone(), index.clone()].into()
         }
@@ -77,7 +77,7 @@ fn flow_named(path: &str) -> Option<(CoflowId, FlowId)> {
     let id = id
         .parse()
         .ok()
-        .filter(|id: &CoflowId| id.get_version_num() == 7)?;
+        .filter(|id: &CoflowId| matches!(id.get_version_num(), 7 | 8))?;
     Some((
         id,
         FlowId {

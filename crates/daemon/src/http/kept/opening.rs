@@ -99,7 +99,7 @@ impl Opening<'_> {
             Source::Extents { extents, crc32c } => {
                 declared = *crc32c;
                 for extent in extents {
-                    let length = self.blobs[&extent.path].length();
+                    let length = self.blobs[&*extent.path].length();
                     let end = extent.length.map_or(length.max(extent.offset), |it| {
                         extent.offset.saturating_add(it)
                     });

@@ -90,7 +90,7 @@ impl Disk {
 
     fn extents(&self, extents: &[(&str, u64, Option<u64>)], crc32c: Option<u32>) -> Source {
         let extent = |&(name, offset, length)| Extent {
-            path: self.path(name),
+            path: self.path(name).into(),
             offset,
             length,
         };

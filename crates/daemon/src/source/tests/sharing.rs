@@ -50,8 +50,8 @@ fn many_late_sources_are_tried_only_when_their_directory_changes() {
     let mut late = late::Late::default();
     let round = |late: &mut late::Late, full| {
         late.start_round(0, full);
-        let look = late.next_look().unwrap();
-        let tokens = late.end_look(&look, look.take());
+        let look = late.next_look(0).unwrap();
+        let tokens = late.end_look(&look, look.take()).0;
         tokens
             .iter()
             .for_each(|&token| late.park(token, &disk.path("in/late"), 0));

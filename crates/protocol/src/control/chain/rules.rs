@@ -202,17 +202,25 @@ impl Chain {
             .try_for_each(|(group, voters)| self.check_quorum_left(group, voters, hosts))
     }
 
+    /// Whether it and the destroyed are a quorum of some group.
+    pub(super) fn lacks_quorum_without(&self, host: HostId) -> bool {
+        (self.voters_beside(&[host]))
+            .any(|(group, voters)| self.check_quorum_left(group, voters, &[host]).is_err())
+    }
+
     fn voters_beside(&self, hosts: &[HostId]) -> impl Iterator<Item = (GroupId, &[HostId])> {
         let groups = hosts.iter().flat_map(|&host| self.groups_of(host));
         groups.filter_map(|group| Some((group, &self.voters(group)?.hosts[..])))
     }
 
-    /// The same if a group would have no voter left.
+    /// The same if a group would have no voter left, and no other host could start it afresh.
     pub fn check_given_up(&self, hosts: &[HostId], seen: Epoch) -> Result<(), Error> {
         for &host in hosts {
             self.check_not_last(host, self.known_seat(host, seen)?)?;
         }
-        for (group, voters) in self.voters_beside(hosts) {
+        let has_heir =
+            self.forebears().is_none() && self.stable().iter().any(|it| !hosts.contains(it));
+        for (group, voters) in self.voters_beside(hosts).filter(|_| !has_heir) {
             if voters
                 .iter()
                 .all(|it| self.is_destroyed(*it) || hosts.contains(it))

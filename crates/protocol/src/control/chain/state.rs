@@ -28,6 +28,7 @@ use crate::control::register::Keepers;
 
 /// Past this many seats of hosts that are not active, some are dropped.
 const MAX_ABSENT: usize = 16_384;
+const SKIPPED_GENERATIONS: u32 = 1 << 10;
 /// No list says which higher numbers were removed before the upgrade, and old coflows may still name them.
 /// So new hosts get numbers that no host list could have.
 const FIRST_AFTER_UPGRADE: HostId = 1 << 16;
@@ -55,6 +56,7 @@ pub struct Chain {
     dropped_tokens: DroppedTokens,
     /// Oldest first.
     pub(super) restores: Vec<Restore>,
+    given_up: Option<u64>,
     /// The last host list of an upgraded cluster, until every group has brought in what was kept under it.
     forebears: Option<Arc<HostList>>,
     index: Index,
@@ -104,6 +106,8 @@ pub struct Snapshot {
     /// [Format 4](format_4) has them among the tokens instead.
     #[n(10)]
     restores: Option<Vec<Restore>>,
+    #[n(11)]
+    given_up: Option<u64>,
 }
 
 impl Chain {
@@ -351,7 +355,13 @@ impl Chain {
             }
             Change::Evict(host) => self.demote(host, Standing::Evicted),
             Change::Leave(host) => self.demote(host, Standing::Left),
-            Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
+            Change::Destroyed(host) => {
+                if self.lacks_quorum_without(host) {
+                    self.given_up = Some(self.restored_ms());
+                }
+                self.demote(host, Standing::Destroyed);
+                self.refill_groups_of(host);
+            }
             Change::Moved { group, voters } => self.record_move(group, voters),
             Change::Nominate { group, hosts } => {
                 let nominees = Arc::make_mut(&mut self.nominees);
@@ -409,6 +419,11 @@ impl Chain {
     }
 
     /// Hosts that have left are dropped before evicted ones, and transient ones before stable ones.
+    /// The date of the last acceptance under which a quorum of some group was declared destroyed.
+    pub fn given_up(&self) -> Option<u64> {
+        self.given_up
+    }
+
     fn demote(&mut self, host: HostId, standing: Standing) {
         self.edit(host, |seat| seat.standing = standing);
         if self.seats.len() - self.active().len() <= MAX_ABSENT {
@@ -423,6 +438,29 @@ impl Chain {
         droppable.sort_unstable();
         for (.., dropped) in droppable.into_iter().take(DROPPED_AT_ONCE) {
             self.seats.remove(&dropped);
+        }
+    }
+
+    /// A group with no voter left goes to one other host, which knows that it has none of its records.
+    fn refill_groups_of(&mut self, destroyed: HostId) {
+        for group in Vec::from_iter(self.groups_of(destroyed)) {
+            let is_gone = |it: &&Voters| it.hosts.iter().all(|&host| self.is_destroyed(host));
+            if let Some(old) = self.voters(group).filter(is_gone)
+                && let Some(&heir) = self.wanted(group).first()
+            {
+                self.record_move(group, self.refilled(old, heir));
+            }
+        }
+    }
+
+    /// The generation that follows one with no voter left. It skips those that the lost voters may have chosen.
+    pub fn refilled(&self, old: &Voters, heir: HostId) -> Voters {
+        Voters {
+            generation: old.generation + SKIPPED_GENERATIONS,
+            epoch: self.epoch(),
+            hosts: vec![heir],
+            inherits: false,
+            addresses: self.last_relocation(&[heir]),
         }
     }
 
@@ -468,6 +506,7 @@ impl Chain {
             tokens: self.tokens.clone(),
             dropped_tokens: (!lacks_some).then(|| ids.to_vec()),
             restores: Some(self.restores.clone()),
+            given_up: self.given_up,
             forebears: self.forebears().cloned(),
         }
     }
@@ -541,6 +580,7 @@ impl From<Snapshot> for Chain {
             },
             tokens,
             restores,
+            given_up: snapshot.given_up,
             forebears: snapshot.forebears.map(Arc::new),
             index: Index::default(),
         };

@@ -74,6 +74,7 @@ impl Clients for Context {
 pub trait Stewardship {
     fn issue_ticket(&mut self) -> Ticket;
     fn count_admission(&mut self);
+    fn count_looks(&mut self, looks: u64);
     fn count_verdict(&mut self, coflow: CoflowId, verdict: &Verdict);
     fn note_dispute(&mut self, coflow: CoflowId);
     fn stewarded(&self) -> &Stewarded;
@@ -90,6 +91,10 @@ impl Stewardship for Context {
             host: self.host,
             salt: self.rng.u32(..),
         }
+    }
+
+    fn count_looks(&mut self, looks: u64) {
+        self.stats.looks += looks;
     }
 
     fn count_admission(&mut self) {
@@ -184,7 +189,7 @@ impl Settings for Context {
 pub trait Epochs {
     fn chain_mut(&mut self) -> &mut Arc<Chain>;
     /// Tells the links of the chain as it now stands.
-    fn publish_chain(&mut self);
+    fn publish_chain(&mut self, changes: Option<&[Change]>);
     fn confirm(&mut self);
     /// See [`Context::is_young`].
     fn be_young(&mut self);
@@ -197,11 +202,12 @@ impl Epochs for Context {
         &mut self.chain
     }
 
-    fn publish_chain(&mut self) {
+    fn publish_chain(&mut self, changes: Option<&[Change]>) {
         let recorded = |group| self.chain.voters(group).map(|it| it.generation);
         (self.ahead).retain(|&group, voters| Some(voters.generation) > recorded(group));
         self.has_moved = true;
         self.link.set_hosts(self.host, self.chain.active().into());
+        self.link.on_epoch(self.now, &self.chain, changes);
         self.contacts.clear();
     }
 

@@ -8,7 +8,7 @@ use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Leases};
 use crate::control::shares::packed_call::{Cut, PackedCall, Purpose};
 use crate::control::shares::{self, routes};
-use crate::request::{Call, Caller, Code, Error, Estimate, Request, RequestId, Response};
+use crate::request::{Call, Caller, Code, Error, Estimate, Request, RequestId, Response, Spares};
 use crate::transport::Port;
 use crate::{CoflowId, MILLISECOND};
 
@@ -36,6 +36,7 @@ impl Control {
                 | Call::Announce
                 | Call::List(_)
                 | Call::Accounts
+                | Call::Hints
                 | Call::Interview(_)
                 | Call::Propose(_)
         );
@@ -44,7 +45,7 @@ impl Control {
         let now = self.cx.now();
         let is_held = self.front.holds.has_recorded(id);
         if is_held {
-            self.members.note_renewal(&self.cx, id, now);
+            self.members.note_renewal(id, now);
         }
         let waiter = |wait_ms| Origin::Waiter(request, now + wait_ms * MILLISECOND);
         let (call, origin, watch) = match call {
@@ -82,6 +83,10 @@ impl Control {
                 let accounts = self.accounts();
                 return self.cx.reply(request, Response::Accounts(accounts));
             }
+            Call::Hints => {
+                let hints = self.cx.link().hints(now, self.cx.chain());
+                return self.cx.reply(request, Response::Hints(hints));
+            }
             Call::Interview(step) => return self.interviews.take(&mut self.cx, request, step),
             Call::Propose(proposal) => {
                 return self
@@ -98,6 +103,14 @@ impl Control {
         };
         let checked = call.packed().and_then(|call| {
             self.check_load(id, &caller.tenant, &call)?;
+            if caller.is_independent && call.opens_with_batch() {
+                let message =
+                    "an independent coflow takes its flows in batches, after it is admitted";
+                return Err(Error::new(Code::BadManifest, message));
+            }
+            if let Some(Spares::Listed(hosts)) = &caller.spares {
+                shares::check_hosts(hosts.iter().copied(), self.cx.chain())?;
+            }
             Ok(call)
         });
         if let Ok(Call::Issue) = checked {
@@ -167,7 +180,7 @@ impl Control {
             .retry_after(200))
     }
 
-    /// A whole submission also gives its cut.
+    /// A submission also gives its cut.
     fn packed_op(&self, packed: PackedCall) -> Result<(Op, Option<Box<Cut>>), Error> {
         shares::check_hosts(packed.hosts.into_iter(), self.cx.chain())?;
         Ok(match packed.purpose {
@@ -175,8 +188,9 @@ impl Control {
                 estimate,
                 lease_ms,
                 cut,
+                stays_open,
             } => (
-                self.submission(Some(packed.entry), estimate, lease_ms)?,
+                self.submission((Some(packed.entry), stays_open), estimate, lease_ms)?,
                 Some(cut),
             ),
             Purpose::Add => (Op::Add(packed.entry), None),
@@ -185,7 +199,7 @@ impl Control {
 
     fn submission(
         &self,
-        whole: Option<Entry>,
+        (first, stays_open): (Option<Entry>, bool),
         estimate: Option<Estimate>,
         lease_ms: Option<u64>,
     ) -> Result<Op, Error> {
@@ -196,12 +210,15 @@ impl Control {
             let message = format!("a lease of {asked} ms is not between {least} and {most}");
             return Err(Error::new(Code::BadManifest, message));
         }
+        let complete_ms = lease_ms.or(config.complete_lease.map(|n| n / MILLISECOND));
         Ok(Op::Submit {
-            whole,
+            first,
+            stays_open: stays_open.then_some(true),
             estimate,
             lease: Leases {
                 ms: lease_ms.unwrap_or(config.lease / MILLISECOND),
-                complete_ms: lease_ms.or(config.complete_lease.map(|n| n / MILLISECOND)),
+                complete_ms,
+                permit_ms: complete_ms.map(|_| config.evict_after / MILLISECOND),
             },
         })
     }
@@ -214,8 +231,11 @@ impl Control {
                 whole: None,
                 estimate,
                 lease_ms,
-            } => self.submission(None, estimate, lease_ms)?,
-            Call::Submit { .. } | Call::Add { .. } | Call::Attempt { .. } => {
+            } => self.submission((None, false), estimate, lease_ms)?,
+            Call::Submit { .. }
+            | Call::OpenWith { .. }
+            | Call::Add { .. }
+            | Call::Attempt { .. } => {
                 unreachable!("these have been packed")
             }
             Call::Reroute { number, reroute } => {
@@ -244,6 +264,7 @@ impl Control {
             | Call::LogSums(_)
             | Call::List(_)
             | Call::Accounts
+            | Call::Hints
             | Call::Interview(_)
             | Call::Propose(_)
             | Call::ThenWait { .. }

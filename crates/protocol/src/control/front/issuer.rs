@@ -4,11 +4,12 @@
 //! The voters are told that the ID is new, which no date can show. Nobody else knows it yet, so a
 //! boot that this host has heard of began before any vote on it.
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::Control;
 use crate::control::context::{Clients, Timer};
-use crate::control::message::ToKeeper;
+use crate::control::link::Ailment;
+use crate::control::message::{Message, ToKeeper};
 use crate::request::{Code, Error, RequestId, Response};
 use crate::{CoflowId, HostId, Nanos};
 
@@ -19,6 +20,9 @@ const NEWCOMER_MS: u64 = 10_000;
 /// The bytes of an ID between its variant and its mark.
 const RANDOM_BYTES: std::ops::Range<usize> = 9..13;
 
+const VERSION_BYTE: usize = 6;
+const MARKED_VERSION: u8 = 8;
+
 /// How many of a group's voters seem to be down, and how many more have yet to name their boots.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Prospect {
@@ -28,10 +32,29 @@ struct Prospect {
 
 impl CoflowId {
     /// The same ID with the mark of one that a daemon issues: its last three bytes are a hash of the rest.
-    pub fn as_issued(mut self) -> Self {
+    pub fn as_issued(self) -> Self {
+        self.as_issued_after(None)
+    }
+
+    /// The same in a cluster that may have [given a quorum up](crate::control::chain::Chain::given_up). The ID is then
+    /// of version 8, and its hash says in which cluster, so that the quorum refuses it.
+    pub(in crate::control) fn as_issued_after(mut self, given_up: Option<u64>) -> Self {
+        if given_up.is_some() {
+            self.0[VERSION_BYTE] = MARKED_VERSION << 4 | self.0[VERSION_BYTE] & 0xf;
+        }
         let (rest, mark) = self.0.split_at_mut(13);
-        mark.copy_from_slice(&xxh3_64(rest).to_le_bytes()[..3]);
+        mark.copy_from_slice(&xxh3_64_with_seed(rest, given_up.unwrap_or(0)).to_le_bytes()[..3]);
         self
+    }
+
+    /// Whether it claims to be of such a cluster.
+    pub(in crate::control) fn is_marked(self) -> bool {
+        self.0[VERSION_BYTE] >> 4 == MARKED_VERSION
+    }
+
+    /// Whether some daemon seems to have issued it.
+    pub fn is_issued(self) -> bool {
+        self.is_marked() || self == self.as_issued()
     }
 }
 
@@ -62,7 +85,7 @@ impl Control {
                 break;
             }
             self.cx.rng().fill(&mut id.0[RANDOM_BYTES]);
-            id = id.as_issued();
+            id = id.as_issued_after(self.cx.chain().given_up());
             best = std::cmp::min_by_key(best, (self.prospect(id), id), |it| it.0);
         }
         best
@@ -71,7 +94,8 @@ impl Control {
     fn prospect(&self, id: CoflowId) -> Prospect {
         let (cx, mut prospect) = (&self.cx, Prospect::default());
         for &host in cx.keepers_of(id) {
-            if cx.link().is_doubtful(host) || !cx.is_peer(host) {
+            let is_silent = cx.link().ailment(host) == Some(Ailment::Silent);
+            if is_silent || cx.link().is_doubtful(host) || !cx.is_peer(host) {
                 prospect.absent += 1;
             } else if !self.keeper.knows_boot_of(cx, host) {
                 prospect.unheard += 1;
@@ -80,8 +104,10 @@ impl Control {
         prospect
     }
 
-    fn try_issue(&mut self, unissued: Unissued) {
-        self.keeper.forget_unwatched_boots(&self.cx);
+    fn try_issue(&mut self, mut unissued: Unissued) {
+        if let given_up @ Some(_) = self.cx.chain().given_up() {
+            unissued.id = unissued.id.as_issued_after(given_up);
+        }
         // Asking about the ID as it came spreads this host's IDs over all groups in time.
         self.boots(unissued.id);
         let (prospect, id) = self.draw(unissued.id);
@@ -91,7 +117,8 @@ impl Control {
         let has_choice = cx.chain().stable().len() > cx.keepers_of(id).len();
         if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !has_choice || is_late) {
             for (host, boot) in boots {
-                cx.tell_keeper(host, id, ToKeeper::Issued { boot });
+                // The submission is likely to follow, and to call on the same hosts.
+                cx.send_soon(host, Message::Keeper(id, ToKeeper::Issued { boot }));
             }
             cx.reply(unissued.request, Response::Issued(id));
         } else if is_late && cx.running_ms() >= NEWCOMER_MS {

@@ -58,6 +58,8 @@ struct Pending {
     op: Op,
     /// Until the call is first sent.
     cut: Option<Box<Cut>>,
+    /// It submits a coflow of many hosts that this one would first have to greet, and a keeper would not.
+    has_strangers: bool,
     origin: Origin,
     /// The trouble that a waiter knows of, if it wants to hear of any other.
     watch: Option<Troubles>,
@@ -182,7 +184,7 @@ impl Front {
 
 impl Control {
     pub(super) fn rejoin(&mut self, id: CoflowId, ticket: Ticket) {
-        let op = Op::Rejoin(ticket, self.members.sample(ticket));
+        let op = Op::Rejoin(ticket, self.members.unlisted_flow(ticket));
         self.start_call(id, own_caller(), op, Origin::Member(ticket));
     }
 
@@ -225,7 +227,7 @@ impl Control {
         if matches!(&response, Response::Status(it) if !it.released)
             && let Some(began) = call.began.filter(|_| call.earns_permit())
         {
-            self.members.note_renewal(&self.cx, call.id, began);
+            self.members.note_renewal(call.id, began);
         }
         match (call.origin, response) {
             (Origin::Client(request), response) => self.cx.reply(request, response),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Origin, Pending};
 use crate::control::Control;
-use crate::control::context::{Clients, Timer};
+use crate::control::context::{Clients, Context, Timer};
 use crate::control::message::{Answer, Ask, Binding, Message, Op, Route};
 use crate::control::record;
 use crate::control::register::Ballot;
@@ -16,6 +16,15 @@ use crate::{CoflowId, HostId, MILLISECOND, SECOND};
 
 /// Hops after which a call pauses between tries, as stewards may be duelling.
 const EAGER_HOPS: u32 = 4;
+
+/// Handshakes with more members than this take a steward longer than the hop to a keeper: `journal/cold-sessions.md`.
+const MOST_STRANGERS: usize = 32;
+
+/// Whether the host is silent, though not yet for as long as a steward may work on a draft.
+fn is_hushed(cx: &Context, host: HostId) -> bool {
+    let longest = (cx.config().call_timeout).min(cx.config().host_timeout / 2);
+    cx.link().is_suspect(host) && cx.link().silence(host) < longest
+}
 
 impl Control {
     pub(super) fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
@@ -34,8 +43,10 @@ impl Control {
         let waits = matches!(origin, Origin::Waiter(_, until) if self.cx.now() < until);
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
+        let members = cut.iter().flat_map(|it| it.parts.keys().copied());
         let mut pending = Pending {
-            may_outrun_issue: matches!(op, Op::Submit { .. }) && id == id.as_issued(),
+            has_strangers: self.cx.chain().strangers_to(self.cx.host(), members) > MOST_STRANGERS,
+            may_outrun_issue: matches!(op, Op::Submit { .. }) && id.is_issued(),
             id,
             caller,
             op,
@@ -45,7 +56,11 @@ impl Control {
             unbound,
             binds,
             target: None,
-            via: self.members.steward_of(id),
+            via: self.members.steward_of(id).or(match origin {
+                // A steward that was silent for a moment may be heard again, and a keeper could only end its draft.
+                Origin::Member(ticket) => self.members.term_of(ticket),
+                _ => None,
+            }),
             avoid: None,
             hops: 0,
             began: Some(self.cx.now()),
@@ -63,7 +78,8 @@ impl Control {
         let promised = self.keeper.promised(id);
         let via = call.via.filter(|term| usable(term.host));
         let avoid = call.via.or(call.avoid);
-        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && !cx.is_draining();
+        let may_lead = !cx.is_draining() && !call.has_strangers;
+        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && may_lead;
         if self.stewards.contains_key(&id) || self.keeper.last(id).is_some() {
             (cx.host(), Route::Steward)
         } else if let Some(term) = via {
@@ -74,8 +90,11 @@ impl Control {
             let keepers = cx.keepers_of(id).iter().copied();
             let leaving = |host| cx.is_draining() && host == cx.host();
             let keepers = keepers.filter(|&h| usable(h) && !leaving(h));
-            let keeper = keepers
-                .min_by_key(|&host| (cx.link().is_doubtful(host), cx.link().is_congested(host)));
+            let link = cx.link();
+            // A wide submission waits for the keeper that it has chosen.
+            let ails = |host| call.has_strangers && link.ailment(host).is_some();
+            let keeper =
+                keepers.min_by_key(|&it| (ails(it), link.is_doubtful(it), link.is_congested(it)));
             (keeper.unwrap_or(cx.host()), Route::Keeper { avoid })
         }
     }
@@ -90,8 +109,9 @@ impl Control {
         };
         self.cx
             .rewatch(call.target.replace(target), Some(target), call.closeness());
-        // Any keeper will do, so one that may be dead is not waited for.
-        let choice = route != Route::Steward && target != self.cx.host();
+        // Any keeper will do, so one that may be dead is not waited for. But one that deals out a wide
+        // coflow answers late, and a second draft would end the first.
+        let choice = route != Route::Steward && target != self.cx.host() && !call.has_strangers;
         let review = choice.then(|| self.cx.now() + self.cx.link().doubt_time());
         let at = review.map_or(call.deadline, |at| at.min(call.deadline));
         self.cx.set_timer(Timer::Call(number), at);
@@ -109,6 +129,15 @@ impl Control {
             binding: call.binds.then(|| Binding {
                 watch: call.watch.clone(),
             }),
+            hushed: match call.origin {
+                Origin::Member(ticket) => self
+                    .members
+                    .term_of(ticket)
+                    .filter(|it| is_hushed(&self.cx, it.host)),
+                _ => None,
+            },
+            left_ms: (call.waits_until())
+                .map(|until| until.saturating_sub(self.cx.now()) / MILLISECOND),
             cut: call.cut.take(),
             waits_until: match call.origin {
                 Origin::Waiter(_, until) => until,
@@ -193,6 +222,8 @@ impl Control {
                 op,
                 hold: None,
                 binding: None,
+                hushed: None,
+                left_ms: None,
                 waits_until: 0,
                 cut: None,
             };
@@ -267,8 +298,13 @@ impl Control {
                     self.on_lent(net, loan, share, silent);
                 }
             }
-            // After a lost quorum the keepers admit only what its issuer has told them of, and this call may have overtaken that.
-            Answer::Error(error) if current && call.may_outrun_issue && error == record::lost() => {
+            // After a lost quorum or wrong clocks the keepers admit only what its issuer has told them of, and this call
+            // may have overtaken that.
+            Answer::Error(error)
+                if current
+                    && call.may_outrun_issue
+                    && [record::lost(), record::blank()].contains(&error) =>
+            {
                 call.may_outrun_issue = false;
                 self.cx.rewatch(call.target.take(), None, call.closeness());
                 let at = self.cx.now() + self.cx.link().patience() / 4;

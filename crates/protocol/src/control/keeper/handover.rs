@@ -21,7 +21,7 @@ use crate::control::message::groups::{
     Carried, Inventory, Register, Sealed, Successor, Summary, ToMover, ToVoter,
 };
 use crate::control::message::membership::RootCopy;
-use crate::control::message::{Mark, Message};
+use crate::control::message::{Mark, Message, membership};
 use crate::control::register::{Ballot, Holding, Holdings, Version};
 
 impl Keeper {
@@ -61,7 +61,17 @@ impl Keeper {
                     || cx.root.slot().accepted.is_some();
                 let was_empty = (!is_vouched_for).then_some(true);
                 // A host whose disk hangs must not pass for ready.
-                self.tell_mover(cx, group, ballot, ToMover::Ready { is_sure, was_empty });
+                let boot = self.boot.name;
+                self.tell_mover(
+                    cx,
+                    group,
+                    ballot,
+                    ToMover::Ready {
+                        is_sure,
+                        was_empty,
+                        boot,
+                    },
+                );
             }
             ToVoter::Seal { .. } if self.awaits_stock(cx, group) => {
                 (self.postponed).push(group, from, Request::Move(voters, message))
@@ -72,7 +82,11 @@ impl Keeper {
                 number,
                 summary,
             } => self.seal(cx, group, ballot, (poll, number), summary),
-            ToVoter::Install(ballot, epoch) => self.install(cx, group, voters, (ballot, epoch)),
+            // The root's copy ends a wiped voter's wait. Only a seal that has followed this boot's answer to the look
+            // shows that no other mover had made the host a voter by then.
+            ToVoter::Install(.., boot)
+                if group == GroupId::ROOT && cx.was_wiped() && boot != Some(self.boot.name) => {}
+            ToVoter::Install(ballot, epoch, _) => self.install(cx, group, voters, (ballot, epoch)),
             ToVoter::Fetch(number, summary) => self.on_fetch(cx, from, group, (number, summary)),
             ToVoter::Fetched(number, inventory) => self.on_fetched(cx, group, number, inventory),
             ToVoter::Accept(version, successor) => self.choose(cx, group, version, successor),
@@ -171,7 +185,8 @@ impl Keeper {
             holdings,
             bonds,
             remembered: self.remembered_since_loss(group),
-            lost_ms: tenure.stored.lost_ms,
+            latest_ms: cx.own_latest_ms(),
+            lost: self.loss_date(cx, group),
             // With a copy it has taken no more pieces, whoever has answered since.
             is_partial: tenure.stored.is_partial || self.estate(cx, group) == Some(Estate::Partial),
             mark: Mark::default(),
@@ -255,7 +270,8 @@ impl Keeper {
         let inventory = Inventory {
             registers,
             is_partial: tenure.stored.is_partial,
-            lost_ms: tenure.stored.lost_ms,
+            lost: self.loss_date(cx, group),
+            given_up: cx.chain().given_up(),
             mark: Mark::default(),
             root: root_copy(cx, group),
         };
@@ -292,7 +308,13 @@ impl Keeper {
         mut inventory: Inventory,
     ) {
         let tenure = self.tenures.get_mut(&group);
-        if let Some(fetch) = tenure.and_then(|it| it.fetch.take_if(|it| it.number == number))
+        let fetch = tenure.and_then(|it| it.fetch.take_if(|it| it.number == number));
+        if let Some(fetch) = fetch.filter(|_| cx.chain().given_up() < inventory.given_up) {
+            cx.send(
+                fetch.mover.host,
+                membership::Message::Beat(cx.chain().tip()).into(),
+            );
+        } else if let Some(fetch) = fetch
             && take_root(cx, fetch.mover.host, inventory.root.take())
             && self.take_copy(cx, group, inventory)
         {
@@ -318,7 +340,7 @@ impl Keeper {
             return false;
         }
         self.archive.raise_mark(cx, inventory.mark);
-        if self.raise_loss_date(cx, group, inventory.lost_ms) {
+        if self.raise_loss_date(cx, group, inventory.lost) {
             // The voters that are gone may have admitted those without this one.
             self.boot.forget_issued(|id| cx.group_of(id) == group);
         }

@@ -20,6 +20,7 @@ mod inheritance;
 mod last_page;
 mod last_records;
 mod loss;
+mod loss_date;
 mod memory;
 mod quota;
 mod recall;
@@ -83,6 +84,8 @@ pub struct Keeper {
     synced_token: u64,
     /// The latest write of a drain, a confirmation or an acceptance.
     settings_token: u64,
+    /// The host's directories must be marked as a copy until this is synced.
+    copy_token: u64,
     /// Its token for the last write before a recall's latest answer.
     recalled_token: u64,
     /// It has heard of a release since that answer. Nothing else waits for a release's sync.
@@ -95,6 +98,7 @@ impl Keeper {
             copies: ByGroup::new(cx.groups()),
             archive: Archive::new(cx.groups()),
             boot: Boot::new(cx, founding),
+            copy_token: if cx.is_copy { u64::MAX } else { 0 },
             ..Self::default()
         };
         let (mut slots, mut batches) = (Vec::new(), StoredBatches::new());
@@ -265,6 +269,10 @@ impl Keeper {
             .office(self.copies.group_of(id))
             .and(self.copies.get(id))?;
         Some(copy.slot.promised).filter(|ballot| !ballot.is_floor())
+    }
+
+    pub fn has_accepted(&self, id: CoflowId) -> bool {
+        (self.copies.get(id)).is_some_and(|copy| copy.slot.accepted.is_some())
     }
 
     /// What a new term on this host starts from: a round to beat, and the log at hand.

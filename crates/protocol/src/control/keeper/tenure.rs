@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 
 use super::copy::Past;
+use super::loss_date::StoredLossDate;
 use super::{Keeper, list_to_inherit};
 use crate::control::chain::{GroupId, Voters};
 use crate::control::context::{Context, Records, Timer};
@@ -35,7 +36,10 @@ pub struct StoredTenure {
     pub loss: Option<u32>,
     /// When the group last [lost a quorum](super::loss). It passes to every later voter.
     #[n(6)]
-    pub lost_ms: Option<u64>,
+    pub lost: Option<StoredLossDate>,
+    /// The disk has had no part in the group before, nor kept coflows under a host list.
+    #[n(7)]
+    pub is_first: Option<bool>,
 }
 
 /// A host has one for each group that it votes in, has voted in, or has been asked to take.
@@ -110,6 +114,7 @@ impl Keeper {
         for group in cx.groups().all() {
             self.enter_latest(cx, group, &[]);
         }
+        self.keep_time(cx);
         self.recall_soon(cx);
         self.retry_all_postponed(cx);
     }
@@ -187,17 +192,38 @@ impl Keeper {
             has_copy: false,
             is_partial: false,
             loss: old.as_ref().and_then(|it| it.stored.loss),
-            lost_ms: old.as_ref().and_then(|it| it.stored.lost_ms),
+            lost: old.as_ref().and_then(|it| it.stored.lost),
+            is_first: (old.is_none()
+                && self.inheritance.lists.is_none()
+                && voters.generation > 0
+                && !voters.inherits)
+                .then_some(true),
             next: Slot::default(),
         };
+        // A move installs its copy on a lone voter, so one without it is all that a lost quorum has left.
+        let is_bereft = voters.hosts == [cx.host()]
+            && voters.generation > 0
+            && !voters.inherits
+            && !stored.is_stocked;
         let tenure = Tenure::new(cx, stored);
         let is_voter = tenure.is_voter;
         self.tenures.insert(group, tenure);
+        if is_bereft {
+            self.mark_gone_back(cx, self.copies.ids_of(group).into_iter());
+            self.boot.forget_issued(|id| cx.group_of(id) == group);
+            self.date_loss(cx, group);
+        }
         self.note_tenure(cx, group);
         self.changed.insert(group);
-        if is_voter && voters.hosts.len() == 3 && voters.generation > 0 {
-            // Its bonds need the present boots, and a host that was no mate may have restarted unseen.
-            for &mate in &voters.hosts {
+        if is_voter && voters.generation > 0 {
+            // Its bonds and its issues need the present boots, and a host that was no mate may have restarted unseen.
+            let was_mate =
+                |mate| (old.iter()).any(|it| it.is_voter && it.voters().hosts.contains(mate));
+            for &mate in voters
+                .hosts
+                .iter()
+                .filter(|it| voters.hosts.len() == 3 || !was_mate(*it))
+            {
                 cx.send(mate, Message::WhichBoot(0));
             }
         }

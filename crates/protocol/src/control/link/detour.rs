@@ -96,6 +96,7 @@ impl Detours {
 impl Link {
     pub fn set_hosts(&mut self, own: HostId, hosts: Arc<[HostId]>) {
         (self.detours.own, self.detours.hosts) = (own, hosts);
+        self.hints.host = own;
     }
 
     pub(super) fn knock_if_detoured(&mut self, host: HostId) {
@@ -111,7 +112,13 @@ impl Link {
     }
 
     /// Returns the clock reading of the host that made the datagram, if it is for this one.
-    pub(super) fn on_hop(&mut self, now: Nanos, by: HostId, hop: Hop, rest: &[u8]) -> Option<u32> {
+    pub(super) fn on_hop(
+        &mut self,
+        now: Nanos,
+        by: HostId,
+        hop: Hop,
+        rest: &[u8],
+    ) -> Option<super::Date> {
         match hop {
             Hop::To { host, listed } => {
                 self.detours

@@ -2,7 +2,8 @@
 
 use super::Members;
 use super::coflow::Member;
-use crate::control::context::{Context, Flows};
+use super::orders::moved_away;
+use crate::control::context::{Context, Flows, Timer};
 use crate::io::{Footing, Output, SourceInfo, StoredFlow};
 use crate::request::Error;
 use crate::transport::{Event, Notice, Port, Question};
@@ -28,6 +29,12 @@ impl Members {
                 });
             }
             Notice::Answer(ticket, Question::Supply) => self.check_supplies(cx, net, ticket),
+            Notice::Answer(ticket, Question::Sample) => {
+                let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.take_sample(cx, all, net, ahead)
+                });
+            }
             Notice::Answer(ticket, question) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.on_answer(cx, all, net, question)
@@ -164,15 +171,23 @@ impl Members {
 
     pub fn on_found(&mut self, cx: &mut Context, net: &mut Port, found: StoredFlow) {
         let ticket = found.key.ticket;
-        let member = self.members.get(&ticket);
-        if member.is_some_and(|member| member.term().is_some()) {
-            self.with(cx, net, ticket, |member, cx, all, net| {
-                member.on_found(cx, all, net, found)
-            });
-            return;
-        }
-        if member.is_none() {
-            self.on_orphan(cx, ticket);
+        match self.members.get(&ticket) {
+            Some(member) if member.is_relieved && found.whole().is_none() => return,
+            // It may be the last copy by now, so the host starts over as one that a boot has found with it.
+            Some(member) if member.is_relieved => {
+                let (id, reason) = (member.id, moved_away(cx));
+                self.dissolve(cx, net, ticket, &reason);
+                self.ask_under(cx, id, ticket);
+            }
+            Some(member) if member.term().is_some() => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_found(cx, all, net, found)
+                });
+                return;
+            }
+            Some(_) => {}
+            None if ticket.is_loan() => return cx.output(Output::Discard(ticket)),
+            None => cx.hasten_timer(Timer::Inquiry, cx.now() + cx.config().host_timeout),
         }
         self.all.stored.entry(ticket).or_default().push(found);
     }

@@ -20,11 +20,13 @@ mod boot;
 mod choice;
 mod coflow;
 mod content;
+mod copy_states;
 mod departure;
 mod events;
 mod intake;
 mod lease;
 mod ledger;
+mod line;
 mod loans;
 mod notes;
 mod orders;
@@ -58,6 +60,7 @@ use self::state::Tie;
 pub use self::supplies::PATIENCES_PER_RENEWAL;
 use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Timer};
+use super::link::Condition;
 use super::message::{Readings, Standing};
 use super::record;
 use super::register::Ballot;
@@ -134,10 +137,7 @@ impl Members {
         let mut whole = stored
             .filter(|it| it.whole().is_some())
             .map(|it| it.key.with_copy(0).flow);
-        let mut incoming = self.members.get(&ticket)?.incoming.iter();
-        whole
-            .next()
-            .or_else(|| incoming.find_map(|(&flow, copy)| copy.and(Some(flow))))
+        whole.next().or_else(|| self.members.get(&ticket)?.sample())
     }
 
     pub fn report_all(&mut self, cx: &mut Context, net: &mut Port) {
@@ -153,12 +153,25 @@ impl Members {
         self.all.ledger.account(accounts);
     }
 
+    #[inline]
+    pub fn condition(&self, cx: &Context) -> Condition {
+        Condition {
+            is_closed: cx.is_draining() || self.all.ledger.disk.fault.is_some(),
+            room: self.all.ledger.unpromised(),
+        }
+    }
+
     pub fn reserved(&self) -> u64 {
         self.all.ledger.reserved()
     }
 
     pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
         self.members.get(&ticket).map(|member| &*member.tenant)
+    }
+
+    /// Of any tenant that has had a share here, by its [hash](crate::transport::Profile::tenant).
+    pub fn tenant_named(&self, hash: u32) -> Option<&str> {
+        self.all.tenants.get(&hash).map(|name| &**name)
     }
 
     pub fn id_of(&self, ticket: Ticket) -> Option<CoflowId> {
@@ -170,12 +183,15 @@ impl Members {
     }
 
     pub fn describe(&self, cx: &Context, id: CoflowId) -> Option<Listed> {
-        let member = self
-            .of(id)
-            .max_by_key(|member| (member.admission.key().is_some(), member.copy_of.is_none()))?;
+        let member = self.of(id).max_by_key(|member| {
+            (
+                member.admission.key().is_some(),
+                member.derived_from.is_none(),
+            )
+        })?;
         let copies = self
             .of(id)
-            .filter(|it| it.copy_of.is_some() && it.ticket != member.ticket);
+            .filter(|it| it.derived_from.is_some() && it.ticket != member.ticket);
         let charges = copies.chain([member]).map(|it| it.room.charge.bytes());
         let unclaimed = self.all.stored.get(&member.ticket).into_iter().flatten();
         let unclaimed = unclaimed.filter(restart::takes_room);
@@ -201,6 +217,11 @@ impl Members {
         self.of(id).filter_map(|member| member.tie.leader()).max()
     }
 
+    /// That of its last share, even if it seems to be over.
+    pub fn term_of(&self, ticket: Ticket) -> Option<Ballot> {
+        self.members.get(&ticket)?.term()
+    }
+
     /// Runs an event on one coflow, then sends the report and sets the timer that it calls for.
     fn with<T>(
         &mut self,
@@ -220,6 +241,8 @@ impl Members {
         member.ask_ages(cx);
         member.tell_debt(cx);
         member.tell_sums(cx);
+        member.retract_doubt(cx);
+        member.tend_samples(cx.now());
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
@@ -302,7 +325,7 @@ impl Members {
     ) -> Option<Standing> {
         let receives = |it: &&Member| it.incoming.contains_key(&flow) && it.is_seen_by(caller);
         let must_borrow = |it: &Member| may_borrow && it.sends_on(cx, flow);
-        let turns_away = |it: &Member| it.turns_away(flow) || self.strands_reader(it, flow);
+        let turns_away = |it: &Member| it.turns_away(flow);
         let ready = self
             .of(id)
             .filter(|member| receives(member) && !member.needs_permit(cx.now(), caller))
@@ -319,6 +342,10 @@ impl Members {
                 _ if receives(&member) => Standing::Receives,
                 _ => Standing::Joined,
             };
+            // A record that has gone back confirms no other ticket.
+            if self.of(id).any(|it| it.has_gone_back() && turns_away(it)) {
+                return Some(Standing::Lacks);
+            }
             return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
         };
         self.with(cx, net, ticket, |member, cx, all, net| {

@@ -8,6 +8,9 @@ use minicbor::{Decode, Encode};
 use super::source::Fingerprint;
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
+use crate::control::positional;
+use crate::control::record::sums::SourceSum;
+use crate::control::record::term_list;
 use crate::io::Footing;
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, Ticket};
@@ -30,6 +33,15 @@ pub enum Note {
     /// The terms that its flows had when their batch was saved.
     #[n(3)]
     Terms(#[n(0)] Vec<Digest>),
+    /// A stamp with its sum for each of these sources.
+    #[n(4)]
+    Sums(#[cbor(n(0), with = "term_list")] Vec<SourceSum>),
+    /// One footing for the sources of its batch that have these first flows.
+    #[n(5)]
+    Footings(
+        #[n(0)] Footing,
+        #[cbor(n(1), with = "positional::field")] Vec<u32>,
+    ),
 }
 
 /// What the disk had about one source.
@@ -71,6 +83,17 @@ impl Notes {
             Note::Footing(it) => all.entry(first).or_default().footing = Some(it),
             Note::Terms(it) => all.entry(first).or_default().terms = Some(it.into()),
             Note::Gone => _ = all.remove(&first),
+            Note::Sums(sums) => {
+                for (first, sum) in sums {
+                    let content = Some(sum);
+                    all.entry(first).or_default().fingerprint = Some(Fingerprint { content });
+                }
+            }
+            Note::Footings(footing, indexes) => {
+                for index in indexes {
+                    all.entry(FlowId { index, ..first }).or_default().footing = Some(footing);
+                }
+            }
         });
     }
 
@@ -91,7 +114,7 @@ impl Notes {
 
     pub fn store(&mut self, cx: &mut Context, ticket: Ticket) {
         for page in self.unstored.take().chunks(PAGE_NOTES) {
-            cx.store(Key::Notes(ticket, self.pages), &page);
+            cx.store(Key::Notes(ticket, self.pages), &condensed(page));
             self.pages += 1;
         }
     }
@@ -104,5 +127,55 @@ impl Notes {
         for &first in self.lone.iter() {
             cx.erase(Key::Stamp(ticket, first));
         }
+    }
+}
+
+fn sum((first, note): &(FlowId, Note)) -> Option<SourceSum> {
+    match note {
+        Note::Stamp(fingerprint) => Some((*first, fingerprint.content?)),
+        _ => None,
+    }
+}
+
+/// The same facts, with one note for each run of sums and of equal footings.
+fn condensed(page: &[(FlowId, Note)]) -> NotePage {
+    let runs = page.chunk_by(|a, b| match a.1 {
+        Note::Footing(_) => a.1 == b.1 && a.0.batch == b.0.batch,
+        _ => sum(a).is_some() && sum(b).is_some(),
+    });
+    Vec::from_iter(runs.map(|run| match *run {
+        [ref lone] => lone.clone(),
+        [(first, Note::Footing(footing)), ..] => {
+            let indexes = run.iter().map(|it| it.0.index);
+            (first, Note::Footings(footing, indexes.collect()))
+        }
+        _ => (run[0].0, Note::Sums(run.iter().filter_map(sum).collect())),
+    }))
+}
+
+#[cfg(test)]
+#[test]
+fn a_condensed_page_restores_what_its_notes_would_one_by_one() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..200 {
+        let page = Vec::from_iter((0..30).map(|n| {
+            let (batch, index) = (rng.u32(..2), rng.u32(..6));
+            let (mounts, synced, content) = (rng.u64(..2), None, Some(n.into()));
+            let note = match rng.u8(..9) {
+                0 => Note::Gone,
+                1 => Note::Stamp(Fingerprint { content: None }),
+                2..5 => Note::Stamp(Fingerprint { content }),
+                _ => Note::Footing(Footing { mounts, synced }),
+            };
+            (FlowId { batch, index }, note)
+        }));
+        let stored = crate::codec::decode(&crate::codec::encode(&condensed(&page))).unwrap();
+        let [ours, theirs] = [stored, page].map(|page| {
+            let mut notes = Notes::default();
+            notes.restore_page(0, page);
+            let found = notes.found.take().into_iter();
+            Vec::from_iter(found.map(|(first, it)| (first, it.fingerprint, it.footing)))
+        });
+        assert_eq!(ours, theirs);
     }
 }

@@ -8,8 +8,9 @@ use crate::control::message::{Brief, Report, Role, Share, ToMember, ToSteward};
 use crate::control::{record, shares};
 use crate::io::Output;
 use crate::request::{Code, Error};
+use crate::step::Step;
 use crate::transport::Port;
-use crate::{CoflowId, FlowKey, HostId, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, HostId, Ticket};
 
 impl Members {
     pub fn handle(
@@ -23,7 +24,19 @@ impl Members {
         match message {
             ToMember::Join(brief, share) => self.join(cx, net, ticket, *brief, share),
             ToMember::Leave => self.leave(cx, net, ticket),
-            ToMember::Dropped => self.leave_for(cx, net, ticket, &moved_away(cx)),
+            ToMember::Cleared
+                if self
+                    .members
+                    .get(&ticket)
+                    .and_then(|it| it.term())
+                    .is_some_and(|it| it.host == from) =>
+            {
+                self.leave_for(cx, net, ticket, &moved_away(cx))
+            }
+            ToMember::Cleared | ToMember::Dropped => match self.id_of(ticket) {
+                Some(id) if self.sample(ticket).is_some() => self.ask_to_be_listed(cx, id, ticket),
+                _ => self.leave_for(cx, net, ticket, &moved_away(cx)),
+            },
             ToMember::Supply(order) => self.supply(cx, net, (from, ticket), *order),
             ToMember::Unsupply(to) => self.all.supplies.stop(cx, net, (to, ticket)),
             ToMember::Vouch(departure, flows) => {
@@ -41,6 +54,16 @@ impl Members {
                     member.tell_guesses(cx, from, question, flows)
                 });
             }
+            ToMember::TellTerms(sender, flows) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.tell_terms(cx, sender, flows)
+                });
+            }
+            ToMember::SavedTerms(terms) => {
+                self.with(cx, net, ticket, |member, cx, _, _| {
+                    member.on_saved_terms(cx, terms)
+                });
+            }
             ToMember::Proved(terms, unheard) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.note_unheard(cx, unheard);
@@ -51,6 +74,11 @@ impl Members {
                 self.with(cx, net, ticket, |member, _, _, _| {
                     member.on_excused(from, excuse)
                 });
+            }
+            ToMember::AskRoom(id, tenant, number) => {
+                let is_here = self.members.contains_key(&ticket);
+                let room = self.all.ledger.room_for(cx, &tenant, is_here);
+                cx.tell_steward(from, id, ToSteward::Room(number, room));
             }
             ToMember::AskAgain => {
                 self.with(cx, net, ticket, |member, cx, _, _| member.ask_again(cx));
@@ -109,7 +137,11 @@ impl Members {
         brief: Brief,
         share: Share,
     ) {
+        Step::Shared.log(brief.id);
         self.name(cx, ticket, brief.id);
+        if brief.role == Some(Role::Relieved) && self.sample(ticket).is_some() {
+            return self.ask_to_be_listed(cx, brief.id, ticket);
+        }
         let holds_flows = self
             .members
             .get(&ticket)
@@ -130,6 +162,7 @@ impl Members {
             Some(_) => {}
             None => {
                 let demand = Room::default().with(share.parts.iter(), |_| false);
+                let demand = demand.unless_awaited(brief.awaits_room.is_some());
                 let admit = |this: &Self, cx: &Context| {
                     (this.all.ledger).admit(cx, &brief.tenant, None, demand)
                 };
@@ -156,6 +189,17 @@ impl Members {
         });
     }
 
+    fn ask_to_be_listed(&mut self, cx: &mut Context, id: CoflowId, ticket: Ticket) {
+        self.ask_under(cx, id, ticket);
+        self.enrol(cx, id, ticket).is_unlisted = true;
+    }
+
+    /// A flow that it has, if it has been told that the record lacks that. An earlier claim could cross its clearance.
+    pub fn unlisted_flow(&self, ticket: Ticket) -> Option<FlowId> {
+        self.members.get(&ticket).filter(|it| it.is_unlisted)?;
+        self.sample(ticket)
+    }
+
     /// Leaves a released coflow, and all its copies.
     pub fn release(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, ticket: Ticket) {
         let copies = self
@@ -173,8 +217,21 @@ impl Members {
 
     /// Frees all that the ticket has here, and tells its readers why.
     fn leave_for(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket, reason: &Error) {
+        if self.dissolve(cx, net, ticket, reason) {
+            cx.output(Output::Discard(ticket));
+        }
+    }
+
+    /// The same, but its flows stay on the disk. Returns whether it had a member.
+    pub(super) fn dissolve(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        ticket: Ticket,
+        reason: &Error,
+    ) -> bool {
         let Some(member) = self.members.remove(&ticket) else {
-            return;
+            return false;
         };
         if let Some(tickets) = self.tickets.get_mut(&member.id) {
             tickets.retain(|other| *other != ticket);
@@ -185,13 +242,8 @@ impl Members {
         self.all.readers.refuse_all(cx, ticket, reason);
         self.all.supplies.stop_from(cx, net, ticket);
         self.all.supplies.stop_to(cx, net, ticket);
-        // A member that a start has found does not know its role.
-        let is_unknown = member.term().is_none() && ticket.may_be_loan_to(cx.host());
-        let (id, may_be_loan) = (member.id, member.is_loan() || is_unknown);
         member.leave(cx, &mut self.all, net);
-        if may_be_loan {
-            self.keep_name(cx, id, ticket);
-        }
+        true
     }
 }
 
@@ -209,7 +261,7 @@ fn refuse(cx: &mut Context, ticket: Ticket, (brief, share): (&Brief, &Share), er
 }
 
 /// For the readers of flows that other hosts have taken over. Their next try is told which.
-fn moved_away(cx: &Context) -> Error {
+pub(super) fn moved_away(cx: &Context) -> Error {
     let message = format!("the flow has just been moved off host {}", cx.host());
     Error::new(Code::Unavailable, message).retry_after(0)
 }

@@ -290,13 +290,13 @@ impl Members {
         let Some((member, feeding)) = found else {
             return;
         };
-        let (mut lacking, is_loan) = (Vec::new(), route.0.is_loan_of(member.coflow_ticket()));
+        let (mut lacking, loan) = (Vec::new(), Some(route.0).filter(|it| it.is_loan()));
         while feeding.offered.len() + MOST_PARTS <= MOST_OFFERED && !feeding.unseen.is_empty() {
             let (token, mut flows) = (FIRST_TOKEN + supplies.issued, Vec::new());
             while flows.len() < MOST_PARTS
                 && let Some(flow) = feeding.unseen.pop_first()
             {
-                match member.availability_for(cx, flow, is_loan) {
+                match member.availability_for(cx, flow, loan) {
                     Availability::Now(copy, meta) => {
                         let (ticket, part) = (route.0, flows.len() as u32);
                         let outgoing = Outgoing {

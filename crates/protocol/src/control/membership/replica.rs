@@ -79,7 +79,7 @@ impl Replica {
         cx.lag.roles.is_stored = cx.may_lack_roles();
         let stored = StoredChain {
             may_lack_roles: cx.lag.roles.is_stored.then_some(true),
-            was_wiped: cx.was_wiped().then_some(true),
+            was_wiped: Some(cx.was_wiped()),
             snapshot: self.chains.pack(cx.chain()),
             acceptance: cx.lag.acceptance,
             acceptance_of_format_4: None,

@@ -44,6 +44,8 @@ pub struct Membership {
     pub leads: Vec<(HostId, Machine)>,
     /// Stewards whose shares came before there was a chain to show whom they were meant for.
     put_off: BTreeSet<HostId>,
+    /// The hosts that were declared destroyed here, under an acceptance that the root has yet to record.
+    given_up: BTreeSet<HostId>,
     rack_mates: Vec<HostId>,
     beat_at: Nanos,
     /// A datagram from an unknown host starts no search for later epochs before then.
@@ -56,12 +58,6 @@ pub struct Membership {
 pub enum News {
     Changes(Vec<Change>),
     Anything,
-}
-
-fn hasten_seconding(cx: &mut Context) {
-    if cx.waits_as_wiped() {
-        cx.hasten_timer(Timer::Restored, cx.now());
-    }
 }
 
 impl Membership {
@@ -82,6 +78,7 @@ impl Membership {
             is_seated: false,
             leads: Vec::new(),
             put_off: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             rack_mates: Vec::new(),
             beat_at: cx.now(),
             curious_at: 0,
@@ -163,7 +160,7 @@ impl Membership {
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         self.proposals.on_reset(peer);
         self.steward.on_reset(cx, peer);
-        hasten_seconding(cx);
+        cx.hasten_seconding();
         if let Some(founding) = &self.founding {
             founding.on_reset(cx, peer);
         }
@@ -494,10 +491,10 @@ impl Membership {
     /// The chain has gained these changes, or with `None` any at all.
     pub fn on_epoch(&mut self, cx: &mut Context, net: &mut Port, changes: Option<&[Change]>) {
         let (own, chain) = (cx.host(), cx.chain().clone());
-        cx.publish_chain();
+        cx.publish_chain(changes);
         cx.review_bareness();
         self.steward.forget_defeats(cx);
-        hasten_seconding(cx);
+        cx.hasten_seconding();
         for steward in std::mem::take(&mut self.put_off) {
             cx.ask_again(steward);
         }
@@ -540,6 +537,8 @@ impl Membership {
             cx.is_provisional = false;
             self.seconders = None;
             cx.confirm();
+            // Until the keeper has noted a loss in each of its groups, this key alone shows it.
+            keeper.on_epoch(cx);
             cx.persist(Key::Unconfirmed, None, Some(keeper.token_for_setting()));
             true
         } else if cx.is_young() && !cx.is_confirmed() {
@@ -570,6 +569,26 @@ impl Membership {
         cx.set_timer(Timer::Membership, next);
     }
 
+    /// An accepted host takes the root for itself once an operator has declared all of its voters destroyed there.
+    fn give_up_voter(&mut self, cx: &mut Context, host: HostId) {
+        let (chain, own) = (cx.chain(), cx.host());
+        let may_inherit = chain.forebears().is_none() && chain.stable().contains(&own);
+        let root = cx.generation(GroupId::ROOT);
+        let Some(root) = root.filter(|_| may_inherit && cx.acceptance().is_some()) else {
+            return self.given_up.clear();
+        };
+        self.given_up.insert(host);
+        let is_gone =
+            |&it: &HostId| it != own && (self.given_up.contains(&it) || chain.is_destroyed(it));
+        if root.hosts.iter().all(is_gone) {
+            let successor = chain.refilled(root, own).into();
+            cx.send(
+                own,
+                crate::control::message::Message::Generation(GroupId::ROOT, successor),
+            );
+        }
+    }
+
     /// Answers with the chain, once it shows what came of the proposal.
     pub fn take_proposal(&mut self, cx: &mut Context, request: RequestId, mut proposal: Proposal) {
         // The root may need this declaration before it can record it.
@@ -584,6 +603,7 @@ impl Membership {
                 return cx.reply(request, Response::Error(error));
             }
             Movers::declare_destroyed(cx, &[host]);
+            self.give_up_voter(cx, host);
         }
         self.proposals.add(cx, proposal, Some(request));
         cx.hasten_timer(Timer::Membership, cx.now());

@@ -100,6 +100,9 @@ pub struct RecallAnswer {
     /// It sent those from before this time only for a restock.
     #[n(4)]
     pub held_back_ms: u64,
+    /// See [`Context::own_latest_ms`](crate::control::context::Context::own_latest_ms).
+    #[n(5)]
+    pub latest_ms: u64,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -117,7 +120,7 @@ pub struct GroupAnswer {
     pub gap: Option<Gap>,
     /// When the group last lost a quorum.
     #[n(4)]
-    pub lost_ms: Option<u64>,
+    pub lost: Option<LossDate>,
 }
 
 /// To the old and new voters of a group, about the move that ends the generation which comes with it.
@@ -140,9 +143,9 @@ pub enum ToVoter {
         #[n(3)]
         summary: Summary,
     },
-    /// The mover has the copy, and has picked this host from the chain of this epoch.
+    /// The mover has the copy, and has picked this host from the chain of this epoch. That boot answered its look.
     #[n(2)]
-    Install(#[n(0)] Ballot, #[n(1)] Epoch),
+    Install(#[n(0)] Ballot, #[n(1)] Epoch, #[n(2)] Option<u32>),
     /// A numbered question for the copy, to the mover's own host.
     #[n(3)]
     Fetch(#[n(0)] u32, #[n(1)] Summary),
@@ -176,7 +179,10 @@ pub struct Inventory {
     pub is_partial: bool,
     /// When the group last lost a quorum.
     #[n(4)]
-    pub lost_ms: Option<u64>,
+    pub lost: Option<LossDate>,
+    /// See [`Chain::given_up`](crate::control::chain::Chain::given_up). A holder's chain must have that.
+    #[n(5)]
+    pub given_up: Option<u64>,
 }
 
 /// An unreleased register of a copy.
@@ -202,6 +208,8 @@ pub enum ToMover {
         /// Its disk was empty, and has since had no write of the root and no word of an operator.
         #[n(1)]
         was_empty: Option<bool>,
+        #[n(2)]
+        boot: u32,
     },
     #[n(1)]
     Sealed(#[n(0)] Box<Sealed>),
@@ -248,7 +256,10 @@ pub struct Sealed {
     pub bonds: Option<Bonds>,
     /// When the group last lost a quorum.
     #[n(11)]
-    pub lost_ms: Option<u64>,
+    pub lost: Option<LossDate>,
+    /// As in [`RecallAnswer::latest_ms`].
+    #[n(12)]
+    pub latest_ms: u64,
 }
 
 /// Follows all that a host of the last list has of the groups that were claimed.
@@ -281,4 +292,15 @@ pub enum Lineage {
     /// It cannot tell, as it was empty or had missed a list.
     #[n(2)]
     Unknown,
+}
+
+/// When a group lost a quorum, as keepers tell each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct LossDate {
+    /// By the clock of a keeper that found the loss. It is later than that of any earlier loss that it knew of.
+    #[n(0)]
+    pub ms: u64,
+    /// For how long keepers have run since.
+    #[n(1)]
+    pub age_ms: u64,
 }

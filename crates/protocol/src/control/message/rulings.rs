@@ -3,7 +3,9 @@
 use crate::HostId;
 use crate::control::message::{Decision, Op};
 use crate::control::record::fates::not_independent;
-use crate::control::record::{Entry, Record, not_found, permit_owner, released};
+use crate::control::record::{
+    Entry, Record, expired, not_found, other_manifest, permit_owner, released,
+};
 use crate::request::{Caller, Code, Error};
 
 impl Record {
@@ -12,8 +14,12 @@ impl Record {
         if matches!(op, Op::Rejoin(ticket, _) if *ticket != self.ticket && !ticket.derives_from(self.ticket))
             && (self.is_void() || !self.released)
         {
+            // A conflict makes the member delete its draft, which a lost quorum may have chosen over this record.
             let message = "this ID has been admitted under another ticket, or released";
-            return Err(Error::new(Code::Conflict, message));
+            return Err(match self.has_gone_back() {
+                true => expired(),
+                false => Error::new(Code::Conflict, message),
+            });
         } else if self.is_void() {
             let submits = matches!(op, Op::Submit { .. });
             let message = "this ID was released before it was admitted, and cannot be used";
@@ -26,10 +32,7 @@ impl Record {
         permit_owner(caller, &self.tenant, &self.key)?;
         match op {
             Op::Release | Op::Renew => Ok(()),
-            _ if self.released && self.is_restored.is_some() => Err(released()),
-            Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
-                Error::new(Code::Conflict, "this ID is in use with another manifest"),
-            ),
+            Op::Submit { .. } if op.whole() != self.whole => Err(other_manifest()),
             Op::Submit { .. } if usize::from(caller.spare_copies) + 1 != self.wanted_copies() => {
                 let message = "this ID is in use with another number of copies";
                 Err(Error::new(Code::Conflict, message))
@@ -42,6 +45,7 @@ impl Record {
                 let message = "this ID is in use with another choice of `independent`";
                 Err(Error::new(Code::Conflict, message))
             }
+            _ if self.released && self.is_restored.is_some() => Err(released()),
             Op::Add(_) if caller.is_independent && self.independent.is_none() => {
                 Err(not_independent())
             }
@@ -50,7 +54,11 @@ impl Record {
             {
                 Err(not_independent())
             }
-            Op::Add(_)
+            Op::Submit {
+                stays_open: Some(_),
+                ..
+            }
+            | Op::Add(_)
             | Op::Withdraw(_)
             | Op::Follow(_)
             | Op::Reroute(_)

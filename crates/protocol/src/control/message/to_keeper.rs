@@ -22,6 +22,9 @@ pub enum ToKeeper {
         base: Tip,
         #[n(3)]
         entries: Vec<Entry>,
+        /// The keeper's boot, if it told of a loss in a promise that the term has counted.
+        #[n(4)]
+        counted: Option<u32>,
     },
     /// Another keeper's copy in this generation.
     #[n(2)]

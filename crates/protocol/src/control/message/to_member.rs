@@ -48,9 +48,12 @@ pub enum ToMember {
     /// Ask for the flows that are missing.
     #[n(10)]
     AskAgain,
-    /// The host no longer has a part in this copy.
+    /// The record does not list the host with this copy. That deletes no saved flow: a host that has one asks again.
     #[n(11)]
     Dropped,
+    /// This term's gate has just let the host's flows go, so it deletes them.
+    #[n(15)]
+    Cleared,
     /// Answer if this holder needs the sender for none of these flows.
     #[n(12)]
     Vouch(#[n(0)] Departure, #[n(1)] Vec<Run>),
@@ -69,6 +72,15 @@ pub enum ToMember {
     /// Precedes [`Self::Sought`]. Their sources' sums prove these terms, and those flows' proofs lack that host's word.
     #[n(25)]
     Proved(#[n(0)] Vec<Reading>, #[n(1)] Vec<(FlowId, HostId)>),
+    /// Tell this sender which terms these flows seem to have.
+    #[n(26)]
+    TellTerms(#[n(0)] HostId, #[n(1)] Vec<Run>),
+    /// A holder's answer to that.
+    #[n(27)]
+    SavedTerms(#[n(0)] Vec<Reading>),
+    /// Say under this number how much of this tenant's coflow the host would take. It need not be a member.
+    #[n(28)]
+    AskRoom(#[n(0)] CoflowId, #[n(1)] String, #[n(2)] u32),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -166,15 +178,19 @@ pub struct Brief {
     /// Set if the coflow is independent. The share then has no part of a dropped batch.
     #[cbor(n(16), decode_with = "codec::strict")]
     pub fates: Option<Box<Fates>>,
-    /// The coflow was submitted without its flows.
-    #[n(17)]
-    pub was_open: bool,
     /// The `decision` is only that of saved batches, and the coflow has no verdict.
     #[n(18)]
     pub is_undecided: Option<bool>,
     /// See [`Record::has_gone_back`](crate::control::record::Record::has_gone_back).
     #[n(20)]
     pub has_gone_back: Option<bool>,
+    /// See [`Leases::permit_ms`](crate::control::record::Leases::permit_ms).
+    #[n(19)]
+    pub permit_ms: Option<u64>,
+    /// Set if a lack of room is to be waited out, and told in an [`Outlook`](super::Outlook). It is true if a receiver
+    /// should leave its readers the room to fetch flows from spares.
+    #[n(24)]
+    pub awaits_room: Option<bool>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.
@@ -184,7 +200,7 @@ pub enum Role {
     /// Its ticket names a copy, for the coflow that has this one.
     #[n(0)]
     Copy(#[n(0)] Ticket),
-    /// Other hosts hold the flows that it received, so it deletes them.
+    /// Other hosts hold the flows that it received. If it still has one, it asks for its share again.
     #[n(1)]
     Relieved,
     /// Its ticket names a loan, from the coflow that has this one.

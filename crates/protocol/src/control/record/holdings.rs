@@ -21,7 +21,7 @@ pub struct Holdings {
     /// The time in the last ticket that a copy was given. No ticket is given twice.
     #[n(2)]
     pub issued: u64,
-    /// In order, the receivers that have given up their lots. None ever takes its lot back as a receiver.
+    /// In order, the receivers that have given up their lots. One that turns out to have flows is listed again.
     #[n(3)]
     pub relieved: Vec<HostId>,
     /// The number and digest of each reroute that came after the verdict.
@@ -192,6 +192,12 @@ impl Holdings {
         self.relieved.binary_search(&receiver).is_ok()
     }
 
+    /// Makes a relieved receiver a holder again. A lot counts each host once, so a copy of it there is retired.
+    pub fn take_back_relief(&mut self, receiver: HostId) {
+        self.relieved.retain(|&it| it != receiver);
+        self.retire(receiver, receiver);
+    }
+
     pub fn is_held_by(&self, lot: HostId, host: HostId) -> bool {
         (host == lot && !self.is_relieved(lot))
             || self
@@ -211,6 +217,14 @@ impl Record {
         (self.holdings.as_ref()).is_some_and(|it| it.is_relieved(receiver))
     }
 
+    /// Whether it has no place for flows that the host has saved under this ticket.
+    pub fn lacks_place(&self, host: HostId, ticket: Ticket) -> bool {
+        match ticket == self.ticket {
+            true => self.is_relieved(host),
+            false => ticket.is_copy_of(self.ticket) && self.has_dropped(host, ticket),
+        }
+    }
+
     /// Whether the ticket is that of a loan, or of a copy that the host is not listed with.
     pub fn has_dropped(&self, host: HostId, ticket: Ticket) -> bool {
         let mut copies = self.holdings.iter().flat_map(|it| &it.copies);
@@ -227,4 +241,13 @@ pub fn out_of_reach(holder: HostId) -> Error {
 pub fn cut_off(holder: HostId, to: HostId) -> Error {
     let message = format!("host {holder} cannot send its copy of the flows to host {to}");
     Error::new(Code::HostLost, message)
+}
+
+/// An old disk can have a copy of another version, and only the other flows could show that this one is not.
+pub fn unprovable(host: HostId) -> Error {
+    let message = format!(
+        "host {host} has a copy of the flow that may not be the verdict's, and the flows or sources that could prove it are \
+         lost or have changed. `tagflow rescue` there copies it out, unconfirmed"
+    );
+    Error::new(Code::DataLost, message).at(host)
 }

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::Value;
 use super::receipt::{Receipt, Reopening};
 use super::sums::SourceSum;
+use super::term_list::TermList;
 use crate::codec::{self, Owned};
 use crate::control::config::MAX_BATCH_BYTES;
 use crate::control::packed::Packed;
@@ -63,9 +64,22 @@ const LOST: u64 = 7 << 32;
 
 const DROPPED: u64 = 8 << 32;
 
+/// The same for a reroute that a steward has made, which has its position for a number.
+const OWN_REROUTE: u64 = 9 << 32;
+
 /// A flow that was read before the verdict, with its [`content_term`](crate::control::record::sums::content_term).
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
+
+/// A reading of the logical clock in milliseconds, wrapping, as every control datagram carries it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Date {
+    /// The reading at which its era began.
+    #[n(0)]
+    pub era: u32,
+    #[n(1)]
+    pub ms: u32,
+}
 
 /// A batch, a reroute, or a page of sums or notes, as it is stored and sent: encoded and compressed.
 /// Batches and reroutes are [positional], and pages are [tagged](codec).
@@ -81,12 +95,15 @@ pub struct Entry {
     /// The task that its batch is an attempt at.
     #[n(3)]
     pub task: Option<u32>,
-    /// The logical clock's reading when a steward took its call.
-    #[n(4)]
-    pub date: Option<u32>,
+    /// The logical clock's reading when a steward took its call. Tag 4 had one with no era, in format 4.
+    #[n(6)]
+    pub date: Option<Date>,
     /// Set if its call got no success before the log had its sources' sums. Releases before 0.7.0 gave no such promise.
     #[n(5)]
     pub is_binding: Option<bool>,
+    /// If a steward has put spares in its batch, the digest that it came with.
+    #[n(7)]
+    first_digest: Option<u64>,
 }
 
 impl Entry {
@@ -98,8 +115,31 @@ impl Entry {
         Self::of(REROUTE + u64::from(number), positional::encode(reroute))
     }
 
+    pub fn pack_own_reroute(position: u32, reroute: &Reroute) -> Result<Self, Error> {
+        Self::of(
+            OWN_REROUTE + u64::from(position),
+            positional::encode(reroute),
+        )
+    }
+
+    /// The same batch, with other receivers.
+    pub fn placed(self, batch: &Batch) -> Result<Self, Error> {
+        let Self { digest, body, .. } = Self::pack(self.number(), batch)?;
+        Ok(Self {
+            digest: xxh3_64_with_seed(&digest.to_le_bytes(), self.digest),
+            first_digest: Some(self.digest),
+            body,
+            ..self
+        })
+    }
+
+    /// Whether this is what a steward has made of that call's entry.
+    pub fn is_from(&self, call: &Self) -> bool {
+        self.first_digest.unwrap_or(self.digest) == call.digest
+    }
+
     pub fn pack_sums(number: u32, page: &[SourceSum]) -> Self {
-        Self::of_page(SUMS, number, &page)
+        Self::of_page(SUMS, number, &TermList(page.into()))
     }
 
     pub fn pack_readings(number: u32, page: &[Reading]) -> Self {
@@ -136,7 +176,7 @@ impl Entry {
     }
 
     /// A batch or a reroute, as a steward takes it at this reading of the logical clock.
-    pub fn taken_at(self, date: u32) -> Self {
+    pub fn taken_at(self, date: Date) -> Self {
         Self {
             date: Some(date),
             is_binding: Some(true),
@@ -203,6 +243,7 @@ impl Entry {
             task: None,
             date: None,
             is_binding: None,
+            first_digest: None,
         }
     }
 
@@ -230,6 +271,7 @@ impl Entry {
             task: None,
             date: None,
             is_binding: None,
+            first_digest: None,
         })
     }
 
@@ -254,7 +296,7 @@ impl Entry {
     }
 
     pub fn is_reroute(&self) -> bool {
-        (REROUTE..SUMS).contains(&self.key)
+        matches!(self.kind(), REROUTE | OWN_REROUTE)
     }
 
     pub fn is_reopenings(&self) -> bool {
@@ -267,7 +309,7 @@ impl Entry {
 
     /// Whether it only records something, and gives no member flows.
     pub fn is_note(&self) -> bool {
-        self.key >= READINGS
+        self.key >= READINGS && !self.is_reroute()
     }
 
     /// What it counts for in the limits on manifests. Notes are no client's doing.
@@ -287,7 +329,7 @@ impl Entry {
     pub fn expanded_bytes(&self) -> Option<u64> {
         let batch = self.unpack().map(|batch| batch.expanded_bytes());
         (batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes())))
-            .or_else(|| Some(size_of_val(&self.page::<Vec<SourceSum>>(SUMS)?[..]) as u64))
+            .or_else(|| Some(size_of_val(&self.page::<TermList>(SUMS)?.0[..]) as u64))
     }
 }
 
@@ -304,6 +346,8 @@ pub struct Log {
     reading_bytes: u64,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
+    /// Its record has gone back, so a drop may be one that the lost quorum overruled. Such a batch has no fate.
+    pub doubts_drops: bool,
 }
 
 impl Log {
@@ -334,7 +378,8 @@ impl Log {
     }
 
     pub fn saved_at(&self, batch: u32) -> Option<u32> {
-        self.find(SAVED + u64::from(batch))
+        let is_doubted = self.doubts_drops && self.find(DROPPED + u64::from(batch)).is_some();
+        self.find(SAVED + u64::from(batch)).filter(|_| !is_doubted)
     }
 
     pub fn lost_at(&self, batch: u32) -> Option<u32> {
@@ -342,7 +387,7 @@ impl Log {
     }
 
     pub fn dropped_at(&self, batch: u32) -> Option<u32> {
-        self.find(DROPPED + u64::from(batch))
+        (self.find(DROPPED + u64::from(batch))).filter(|_| !self.doubts_drops)
     }
 
     /// The position of the entry that has this one's kind and number.
@@ -360,10 +405,9 @@ impl Log {
     /// Their positions, in order.
     pub fn reroutes(&self) -> Vec<u32> {
         let first = self.entries.first().filter(|(_, first)| first.is_reroute());
-        let later = self
-            .later
-            .range(REROUTE..SUMS)
-            .map(|(_, &position)| position);
+        let of_kind = |kind: u64| self.later.range(kind..=kind + u64::from(u32::MAX));
+        let later = of_kind(REROUTE).chain(of_kind(OWN_REROUTE));
+        let later = later.map(|(_, &position)| position);
         let mut positions = Vec::from_iter(first.map(|_| 0).into_iter().chain(later));
         positions.sort_unstable();
         positions
@@ -374,7 +418,8 @@ impl Log {
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {
-        self.get(self.find(SUMS + u64::from(page))?).page(SUMS)
+        let entry = self.get(self.find(SUMS + u64::from(page))?);
+        Some(entry.page::<TermList>(SUMS)?.0)
     }
 
     pub fn since(&self, len: u32) -> Vec<Entry> {

@@ -7,6 +7,7 @@
 use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use super::term_list;
 use crate::{Digest, FlowId};
 
 /// A source with more flows than this is *wide*, and is summed by its sender. That takes one more hop,
@@ -66,7 +67,7 @@ pub type Summand = (FlowId, Digest);
 pub struct Summands {
     #[n(0)]
     pub start: u32,
-    #[n(1)]
+    #[cbor(n(1), with = "term_list")]
     pub parts: Vec<Summand>,
 }
 
@@ -89,7 +90,7 @@ pub struct Sums {
     #[n(1)]
     pub received: Option<Summands>,
     /// Of sources that have been opened once: wide ones, and those that an answer waits for.
-    #[n(2)]
+    #[cbor(n(2), with = "term_list")]
     pub firsts: Vec<SourceSum>,
     /// Of sources that have been opened again, and offer nothing until the log has these sums.
     #[n(3)]

@@ -6,9 +6,12 @@
 //!    over hands out what the last one did.
 //! 2. **Each flow has one sender and one receiver** at each length of the log. Only a [reroute](routes) changes them.
 
-pub(super) mod footprint;
+pub mod columns;
+mod feeds;
+pub mod footprint;
 #[cfg(test)]
 mod model;
+mod outline;
 pub(super) mod packed_call;
 pub mod routes;
 pub(super) mod sizes;
@@ -19,6 +22,7 @@ use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use self::sizes::{declared, groups, total, width};
 use self::survey::Survey;
@@ -37,7 +41,7 @@ pub struct Part {
     pub batch: u32,
     #[n(1)]
     pub sends: Vec<Sends>,
-    #[n(2)]
+    #[cbor(n(2), with = "positional::field")]
     pub receives: Vec<Receives>,
     /// Declared bytes to receive.
     #[n(3)]
@@ -115,7 +119,7 @@ pub struct Retarget {
 pub struct Sends {
     #[cbor(n(0), with = "codec::arc")]
     pub targets: Arc<Targets>,
-    #[n(1)]
+    #[cbor(n(1), with = "feeds")]
     pub feeds: Vec<Feed>,
 }
 
@@ -129,21 +133,17 @@ pub struct Targets {
 }
 
 /// A source, whose flow to target `r` has index `first + r`.
-#[derive(Clone, Debug, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
-    #[n(0)]
     pub first: u32,
-    #[cbor(n(1), with = "positional::field")]
     pub source: Source,
-    #[n(2)]
     pub late: bool,
     /// The declared total of its flows.
-    #[n(3)]
     pub bytes: Option<u64>,
 }
 
 /// One receiver's flows in one group.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Encode, Decode, Serialize, Deserialize)]
 pub struct Receives {
     #[n(0)]
     pub first: u32,
@@ -345,7 +345,7 @@ pub fn split(
     batch: Batch,
     wanted: impl Fn(HostId) -> bool,
 ) -> BTreeMap<HostId, Part> {
-    let mut parts: BTreeMap<HostId, Part> = BTreeMap::new();
+    let mut parts: FxHashMap<HostId, Part> = FxHashMap::default();
     // Where a host's sources for some targets are listed. Lone flows to one host share a list.
     let mut listed = FxHashMap::default();
     let mut first = 0u32;
@@ -408,7 +408,7 @@ pub fn split(
     for (host, part) in &mut parts {
         (part.batch, part.stake) = (number, stakes.remove(host).unwrap_or_default());
     }
-    parts
+    parts.into_iter().collect()
 }
 
 fn list_targets(receivers: &[Receiver], load: impl Fn(HostId) -> Option<u64>) -> Arc<Targets> {

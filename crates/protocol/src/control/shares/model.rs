@@ -65,7 +65,7 @@ fn shuffle() -> Batch {
     let sender = |host| Sender {
         host,
         source: Source::Extents {
-            extents: Vec::new(),
+            extents: Default::default(),
             crc32c: None,
         },
         late: false,
@@ -75,7 +75,7 @@ fn shuffle() -> Batch {
         host,
         bytes: Some(10),
     };
-    let (senders, receivers) = ([0, 1].map(sender).into(), [1, 2].map(receiver).into());
+    let (senders, receivers) = ((0..2).map(sender).collect(), (1..3).map(receiver).collect());
     Batch {
         groups: vec![Group { senders, receivers }],
     }

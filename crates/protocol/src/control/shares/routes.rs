@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::control::chain::Chain;
 use crate::control::record::Log;
+use crate::control::shares::columns::{Column, columns};
 use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets, sizes};
 use crate::manifest::{Batch, Group, Source};
 use crate::request::{Code, Error};
@@ -75,24 +76,26 @@ impl Plans {
     /// Those among the first `len` entries of the log.
     pub fn of(log: &Log, len: u32) -> Result<Self, Error> {
         let mut this = Self::default();
-        for (at, position) in log
-            .reroutes()
-            .into_iter()
-            .filter(|&at| at < len)
-            .enumerate()
-        {
-            let reroute = log.get(position).unpack_reroute().ok_or_else(undecodable)?;
-            match reroute.moves().any(|one| one.flow.is_none()) {
-                true => this.general.push(at),
-                false => this.named.extend(
-                    reroute
-                        .moves()
-                        .filter_map(|one| Some((one.flow?.batch, at))),
-                ),
-            }
-            this.all.push(Plan::new(position, reroute));
+        for position in log.reroutes().into_iter().filter(|&at| at < len) {
+            this.push(log, position)?;
         }
         Ok(this)
+    }
+
+    /// Adds the log's next reroute, which is at this position.
+    pub fn push(&mut self, log: &Log, position: u32) -> Result<(), Error> {
+        let reroute = log.get(position).unpack_reroute().ok_or_else(undecodable)?;
+        let at = self.all.len();
+        match reroute.moves().any(|one| one.flow.is_none()) {
+            true => self.general.push(at),
+            false => (self.named).extend(
+                reroute
+                    .moves()
+                    .filter_map(|one| Some((one.flow?.batch, at))),
+            ),
+        }
+        self.all.push(Plan::new(position, reroute));
+        Ok(())
     }
 
     pub fn len(&self) -> usize {
@@ -578,6 +581,34 @@ pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
     Ok(())
 }
 
+/// These receivers' entries, as the first `len` entries of the log have them.
+pub fn columns_of(
+    log: &Log,
+    len: u32,
+    wanted: impl Fn(HostId) -> bool,
+) -> Result<Vec<Column>, Error> {
+    let (plans, mut all) = (Plans::of(log, len)?, Vec::new());
+    for position in 0..len {
+        let entry = log.get(position);
+        let Some(number) = entry
+            .batch_number()
+            .filter(|&it| log.dropped_at(it).is_none_or(|at| at >= len))
+        else {
+            continue;
+        };
+        let mut routed = Routed::in_log(log, position, entry.unpack().ok_or_else(undecodable)?);
+        (plans.concerning(number)).try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
+        let mut found = columns(number, &routed.batch, &wanted);
+        for &(group, _, entry, host) in routed.formers.iter().filter(|it| it.1 == RECEIVES) {
+            if let Ok(at) = found.binary_search_by_key(&(group, entry), |it| it.place) {
+                found[at].formers.push(host);
+            }
+        }
+        all.append(&mut found);
+    }
+    Ok(all)
+}
+
 /// Refuses a reroute that no coflow could take.
 pub fn check_alone(reroute: &Reroute, chain: &Chain) -> Result<(), Error> {
     shares::check_paths(reroute.sources())?;
@@ -608,7 +639,7 @@ fn has_repeats<'a>(mut moves: impl Iterator<Item = &'a Move>) -> bool {
 #[test]
 fn a_move_widens_no_users_rights() {
     let plain = || Source::Extents {
-        extents: Vec::new(),
+        extents: Default::default(),
         crc32c: None,
     };
     let of = |user| Source::AsUser {
@@ -638,8 +669,8 @@ fn a_new_reroute_takes_effect_whole_and_with_its_callers_rights() {
         late: false,
         bytes: None,
     };
-    let receivers = [0, 1].map(|host| Receiver { host, bytes: None }).into();
-    let senders = vec![sender];
+    let receivers = (0..2).map(|host| Receiver { host, bytes: None }).collect();
+    let senders = [sender].into();
     let mut batch = Batch {
         groups: vec![Group { senders, receivers }],
     };

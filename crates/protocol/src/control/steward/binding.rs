@@ -3,20 +3,17 @@
 //! call's. `journal/bound-sources.md` has the reasons.
 
 use super::Steward;
-use super::calls::Held;
-use crate::control::context::Context;
+use super::held::Held;
+use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Ask, ToMember};
 use crate::control::record::Record;
 use crate::request::{Trouble, Troubles};
-use crate::{HostId, MILLISECOND, Nanos, Ticket};
-
-/// A reading of the logical clock that is further behind an earlier one says nothing of the time between them.
-const MOST_LAG_MS: i32 = 25;
+use crate::{HostId, Nanos, Ticket};
 
 /// What a held call needs of the sources that it names.
 pub struct Awaited {
     /// Its entry's position in the log.
-    call: u32,
+    pub call: u32,
     /// When it is answered though they are unbound. `None` if it asks for no sums.
     pub until: Option<Nanos>,
     /// That is brought forward by trouble other than this.
@@ -46,6 +43,7 @@ impl Steward {
         let (log, unbound) = (&self.term.log, self.unbound.get_or_insert_default());
         unbound.read_up_to(log, record.tip.len);
         let calls = Vec::from_iter(unbound.awaited(awaited.call));
+        cx.count_looks(calls.len() as u64);
         if let Some(crew) = self.crew.as_mut().filter(|_| awaited.until.is_some()) {
             for calls in calls.chunk_by(|a, b| a.0 == b.0) {
                 // A stand-in logs its sums unasked.
@@ -112,7 +110,6 @@ impl Steward {
             return Some(cx.now() - self.taken[at].1);
         }
         let log = Some(&self.term.log).filter(|log| call < log.len())?;
-        let ms = cx.clock_reading().wrapping_sub(log.get(call).date?) as i32;
-        (ms >= -MOST_LAG_MS).then(|| ms.max(0) as Nanos * MILLISECOND)
+        cx.age_of(log.get(call).date?)
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps in the register which senders owe a check of files that several of their sources name. The
 //! coflow cannot complete until they have paid: `docs/sources.md`.
 
-use super::calls::Hold;
+use super::held::Hold;
 use super::{NO_CALL, Steward};
 use crate::control::context::Context;
 use crate::control::message::Debt;

@@ -36,6 +36,15 @@ impl Attempts {
 impl Steward {
     /// Writes the fates that the members' words call for.
     pub(super) fn settle_batches(&mut self, cx: &mut Context) {
+        // A lost quorum may have chosen other fates, and a drop deletes flows.
+        if self
+            .term
+            .value
+            .as_deref()
+            .is_some_and(Record::has_gone_back)
+        {
+            return;
+        }
         if let (Some(record), Some(crew)) = (&self.term.value, &mut self.crew)
             && record.verdict.is_none()
         {

@@ -89,8 +89,8 @@ impl Steward {
         }
     }
 
-    /// A host has this flow in a copy that the record lacks. Keepers may have been restored from before it was
-    /// placed, so it is listed as retired, and goes through the gate like any other.
+    /// A host has this flow where the record lists none. Either may have gone back, or the host has missed its
+    /// clearance. So the place is listed again, a copy as retired, and goes through the gate like any other.
     pub(super) fn list_again(
         &mut self,
         cx: &Context,
@@ -98,17 +98,17 @@ impl Steward {
         (host, ticket): (HostId, Ticket),
         flow: FlowId,
     ) -> Option<()> {
-        (ticket.is_copy_of(record.ticket) && !record.released).then_some(())?;
+        let mut holdings = record.holdings.as_deref().cloned().unwrap_or_default();
+        if ticket == record.ticket {
+            holdings.take_back_relief(host);
+            self.write_holdings(holdings);
+            return Some(());
+        }
         let lot = Receivers::default().find(&self.term.log, record.tip.len, flow);
         // They may have forgotten the flow's batch too.
         let lot = lot.or(record.has_gone_back().then_some(host))?;
-        let mut holdings = record.holdings.as_deref().cloned().unwrap_or_default();
-        // A sender that feeds a listed copy has its ticket too.
-        holdings
-            .copies
-            .iter()
-            .all(|it| it.micros != ticket.micros)
-            .then_some(())?;
+        // They may also have given its ticket to another copy since.
+        (holdings.copies.iter().all(|it| it.micros != ticket.micros)).then_some(())?;
         let copy = LotCopy::new(record, lot, host, cx.chain().epoch(), 0);
         holdings.add_retired(LotCopy {
             micros: ticket.micros,

@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 
 use super::Steward;
-use super::calls::Hold;
 use super::crew::Crew;
+use super::held::{Held, Hold, Need};
 use super::holds::Review;
 use super::roll_call::{Claims, RollCall, has_hold, is_gone, may_serve_reads, time_for_unasked};
 use super::term::Term;
@@ -71,9 +71,9 @@ impl Lease {
         self.renewed_at = now;
     }
 
-    fn permits_end(&self, cx: &Context, term: &Term) -> Nanos {
-        let ms = term.value.as_ref().map_or(0, |it| it.lease.shortest_ms());
-        self.renewed_at + permit_span(cx.config(), ms)
+    fn permits_end(&self, term: &Term) -> Nanos {
+        let lease = term.value.as_ref().map(|it| it.lease);
+        self.renewed_at + lease.map_or(0, |it| permit_span(it.shortest_ms(), it.permit_ms))
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, term: &Term, peer: HostId) {
@@ -116,7 +116,7 @@ impl Lease {
             (self.callers).edit(|all| all.retain(|&host, _| !is_gone(cx, host)));
         }
         let counts = self.is_closing(length);
-        let reads_until = self.permits_end(cx, term) + length;
+        let reads_until = self.permits_end(term) + length;
         let claims = Claims {
             term,
             crew,
@@ -190,6 +190,15 @@ impl Steward {
         self.end_if_abandoned(cx);
     }
 
+    /// This call's answer is about to be sent.
+    pub(super) fn note_answer(&mut self, cx: &Context, held: &Held) {
+        let is_owners = held.renews || matches!(held.hold, Hold::Quiet { .. });
+        if is_owners && held.from != cx.host() && self.lease_length(cx).is_some() {
+            let position = cx.link().position(held.from);
+            (self.lease.callers).edit(|all| all.insert(held.from, position));
+        }
+    }
+
     fn lease_length(&self, cx: &Context) -> Option<Nanos> {
         let record = self.term.value.as_ref()?;
         Some(length_of(cx, record, record.lease_ms()?))
@@ -203,13 +212,7 @@ impl Steward {
         };
         let length = length_of(cx, record, ms);
         let releases = record.lapse_releases();
-        for held in self.held.iter().filter(|held| held.from != cx.host()) {
-            if held.renews || matches!(held.hold, Hold::Admission { .. }) {
-                let position = cx.link().position(held.from);
-                (self.lease.callers).edit(|all| all.insert(held.from, position));
-            }
-        }
-        let is_renewed = self.held.iter().any(|it| it.renews);
+        let is_renewed = self.held.have(Need::Renewal);
         // A term that takes over gathers its crew once its first write is chosen.
         let grace = (PATIENCES_TO_BE_FOUND * cx.link().patience()).saturating_sub(length);
         let is_found = |crew: &&Crew| self.admitted_here || crew.gathered_at + grace <= cx.now();
@@ -240,7 +243,7 @@ impl Steward {
         // Its last boot may have served a read that it never told of.
         if (self.crew.as_ref()).is_some_and(|it| may_serve_reads(&self.term, it, host)) {
             let read_at = lease
-                .permits_end(cx, &self.term)
+                .permits_end(&self.term)
                 .min(cx.now().saturating_sub(uptime));
             lease.began = lease.began.max(read_at);
         }

@@ -18,22 +18,35 @@ pub struct Losses {
     forgetful: Hosts,
     /// Those that have run since the ID was issued, and so would have any record that they had voted for.
     told_of_issue: Hosts,
+    /// The boots that have told of a loss in their promises.
+    counted: Vec<(HostId, u32)>,
     /// The latest date of a lost quorum, by the word of a keeper that has no record.
     lost_ms: Option<u64>,
+    /// The last loss that any keeper has named.
+    pub last: Option<u64>,
 }
 
 impl Losses {
     pub fn is_shown_by(promise: &Promise) -> bool {
-        promise.has_lost_state.is_some() || promise.is_issued.is_some() || promise.lost_ms.is_some()
+        promise.has_lost_state.is_some()
+            || promise.is_issued.is_some()
+            || promise.lost_ms.or(promise.last_loss).is_some()
     }
 
     pub fn on_promise(&mut self, from: HostId, promise: &Promise) {
         if promise.has_lost_state.is_some() {
             self.set_forgetful(from, true);
         }
+        self.counted.retain(|it| it.0 != from);
+        self.counted.extend(promise.boot.map(|boot| (from, boot)));
         self.told_of_issue.retain(|it| *it != from);
         (self.told_of_issue).extend(promise.is_issued.map(|_| from));
         self.lost_ms = self.lost_ms.max(promise.lost_ms);
+        self.last = self.last.max(promise.last_loss);
+    }
+
+    pub fn counted_boot(&self, keeper: HostId) -> Option<u32> {
+        Some(self.counted.iter().find(|it| it.0 == keeper)?.1)
     }
 
     pub fn set_forgetful(&mut self, keeper: HostId, is_forgetful: bool) {
@@ -48,7 +61,12 @@ impl Losses {
     /// Whether the latest record that is left may not be the latest that was chosen. A write from before the loss
     /// can reach one keeper after the others have caught up.
     pub fn may_hide_end_of<V>(&self, record: &Record, votes: &Proposer<V>) -> bool {
-        self.are_quorum(votes) || record.predates_loss(self.lost_ms)
+        self.are_quorum(votes) || record.predates_loss(self.last, self.lost_ms)
+    }
+
+    /// Whether a lost quorum may have given a settled coflow's flows to holders that this record lacks.
+    pub fn may_hide_holders_of<V>(&self, record: &Record, votes: &Proposer<V>) -> bool {
+        self.are_quorum(votes) || record.was_admitted_before(self.last, self.last)
     }
 
     /// Whether an ID that no keeper has a record of may have had one.

@@ -4,7 +4,7 @@
 //! counts no copy that differs from one.
 
 use super::Steward;
-use super::calls::Hold;
+use super::held::{Held, Hold, Topic, all_of};
 use super::quota::check_readings;
 use crate::control::context::turns::{Turn, most_readings};
 use crate::control::context::{Context, Stewardship};
@@ -43,10 +43,14 @@ impl Recording {
 }
 
 impl Steward {
+    fn queued(&self) -> impl Iterator<Item = &Held> {
+        (self.held.awaiting(all_of(Topic::Turn))).map(|place| self.held.get(place))
+    }
+
     /// The first calls that have at most `room` readings, or else the first alone, and how many they have.
     fn next_readings(&self, room: usize) -> (usize, usize) {
         let mut next = (0, 0);
-        for held in self.held.iter() {
+        for held in self.queued() {
             match &held.hold {
                 Hold::Readings(it) if next.0 > 0 && next.1 + it.flows.len() > room => break,
                 Hold::Readings(it) => next = (next.0 + 1, next.1 + it.flows.len()),
@@ -75,8 +79,8 @@ impl Steward {
         let (now, pause) = (cx.now(), cx.config().call_timeout / 2);
         if *self.recording.remind_at.get_or_insert(now + pause) <= now {
             self.recording.remind_at = Some(now + pause);
-            let queued = (self.held.iter()).filter(|it| matches!(it.hold, Hold::Readings(_)));
-            queued.for_each(|held| cx.answer(held.from, held.call, Answer::Queued));
+            self.queued()
+                .for_each(|held| cx.answer(held.from, held.call, Answer::Queued));
         }
         if self.recording.turn.is_none() {
             let (turns, pace) = cx.turns();
@@ -91,22 +95,21 @@ impl Steward {
         let mut receivers = Vec::new();
         let refusal = (self.term.value.as_ref())
             .and_then(|it| check_readings(cx, &it.tenant, self.holding).err());
-        self.held.edit(|all| {
-            let queued = (all.iter_mut()).filter(|it| matches!(it.hold, Hold::Readings(_)));
-            for held in queued.take(calls) {
-                held.hold = match &mut held.hold {
-                    _ if let Some(refusal) = &refusal => Hold::Error(refusal.clone()),
-                    Hold::Readings(readings) if crew.has_briefed(held.from, readings.brief) => {
-                        flows.append(&mut readings.flows);
-                        receivers.push(held.from);
-                        held.write = self.term.touch();
-                        Hold::Confirm
-                    }
-                    // It may not know of a reroute, or of what an earlier boot gave its readers.
-                    _ => Hold::Error(Error::new(Code::Conflict, "the host has an old share")),
-                };
-            }
-        });
+        for place in Vec::from_iter(self.held.awaiting(all_of(Topic::Turn)).take(calls)) {
+            let mut held = self.held.take(place);
+            held.hold = match &mut held.hold {
+                _ if let Some(refusal) = &refusal => Hold::Error(refusal.clone()),
+                Hold::Readings(readings) if crew.has_briefed(held.from, readings.brief) => {
+                    flows.append(&mut readings.flows);
+                    receivers.push(held.from);
+                    held.write = self.term.touch();
+                    Hold::Confirm
+                }
+                // It may not know of a reroute, or of what an earlier boot gave its readers.
+                _ => Hold::Error(Error::new(Code::Conflict, "the host has an old share")),
+            };
+            self.held.put(place, held.first_cues(), held);
+        }
         let untrue = |host| self.crew.as_mut()?.take_back_receipt(host);
         let untrue = Vec::from_iter(receivers.into_iter().filter_map(untrue));
         if !untrue.is_empty() {

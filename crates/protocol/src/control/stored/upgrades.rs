@@ -1,4 +1,4 @@
-//! Records that a released format wrote keep their meaning. `format-2.txt` and `format-3.txt` never change.
+//! Records that a released format wrote keep their meaning. The files that pin them never change.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,11 @@ use crate::manifest::Batch;
 use crate::request::Verdict;
 
 pub fn line(format: u8, name: &str) -> &'static str {
-    let files = [include_str!("format-2.txt"), include_str!("format-3.txt")];
+    let files = [
+        include_str!("format-2.txt"),
+        include_str!("format-3.txt"),
+        include_str!("format-4.txt"),
+    ];
     let mut lines = files[usize::from(format) - 2].lines();
     let rest = lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
     rest.unwrap()
@@ -247,4 +251,19 @@ fn the_retired_copies_of_a_record_of_format_4_join_the_others() {
         crate::codec::decode(&crate::codec::encode(&holdings)),
         Some(holdings)
     );
+}
+
+#[test]
+fn the_sums_and_receipts_of_format_4_say_what_todays_do() {
+    for name in ["sums", "receipts"] {
+        let today = golden::records().into_iter().find(|it| it.0 == name);
+        let [then, now] = [old(4, name).1, today.unwrap().2].map(|value| {
+            let (_, entry): (u64, Entry) = disk::decode(&value).unwrap();
+            let receipts = entry.unpack_receipts();
+            let sums = crate::control::record::Log::from_iter([entry]).sums(94);
+            assert!(sums.is_some() || receipts.is_some());
+            format!("{sums:?} {receipts:?}")
+        });
+        assert_eq!(then, now);
+    }
 }

@@ -74,6 +74,8 @@ pub(super) struct Outstanding {
     /// A sender spends a flow's credit in order, so this is likely lost. It holds room only under a backlog.
     overtaken: List,
     extra_reordering: Nanos,
+    /// See [`Self::take_quiet`].
+    taken_until: Nanos,
 }
 
 impl Outstanding {
@@ -114,6 +116,13 @@ impl Outstanding {
     /// Those that hold any.
     pub fn senders(&self) -> impl Iterator<Item = HostId> {
         self.awaited.senders()
+    }
+
+    /// The flows that have been quiet since before `until`, and their senders, unless an earlier call had them.
+    pub fn take_quiet(&mut self, until: Nanos) -> SmallVec<[(Handle, HostId); 4]> {
+        let from = self.taken_until;
+        self.taken_until = from.max(until);
+        self.awaited.between(from..self.taken_until).collect()
     }
 
     /// Stops awaiting a flow's bytes in `range`, and lists those that were.

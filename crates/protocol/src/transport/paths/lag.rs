@@ -66,6 +66,19 @@ impl Laggards {
         }
     }
 
+    /// A question from before this time has been passed, unless it has been answered.
+    pub(super) fn passed_before(&self, sizes: &Sizes) -> Nanos {
+        self.latest.0.saturating_sub(sizes.least_timeout)
+    }
+
+    /// The peer still owes the answer to such a question. It need not answer to lag, since each of a wide
+    /// stage's senders is asked only once.
+    pub fn owes(&mut self, now: Nanos, peer: HostId) {
+        if peer != self.latest.1 {
+            self.passed_at.insert(peer, now);
+        }
+    }
+
     pub fn has(&self, peer: HostId) -> bool {
         self.passed_at.contains_key(&peer)
     }

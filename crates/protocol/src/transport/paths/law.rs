@@ -81,8 +81,8 @@ mod tests {
     fn only_in_a_queue_in_the_core_does_a_path_push_as_one_connection() {
         let after = |route, took| limits(paths([100 * MICROSECOND, took]), route, 20);
         assert_eq!(after(Route::Core, 2 * MILLISECOND), [35, 40]);
-        assert_eq!(after(Route::Core, 400 * MICROSECOND), [250, 298]);
-        assert_eq!(after(Route::Direct, 2 * MILLISECOND), [250, 298]);
+        assert_eq!(after(Route::Core, 400 * MICROSECOND), [249, 297]);
+        assert_eq!(after(Route::Direct, 2 * MILLISECOND), [249, 297]);
     }
 
     #[test]

@@ -173,6 +173,11 @@ impl Paths {
         }
     }
 
+    /// Credit from before this time has been passed by other senders' data.
+    pub fn passed_before(&self) -> Nanos {
+        self.lagging_senders.passed_before(&self.sizes)
+    }
+
     /// A receiver has answered an offer that was made at `offered_at`.
     pub fn offer_answered(&mut self, now: Nanos, receiver: HostId, offered_at: Nanos) {
         self.sweep(now);

@@ -7,7 +7,7 @@
 
 use crate::transport::config::Config;
 use crate::transport::pieces::Shape;
-use crate::transport::wire::{DataHeader, ENVELOPE_BYTES};
+use crate::transport::wire::DATA_OVERHEAD;
 use crate::{MILLISECOND, Nanos, SECOND};
 
 /// The sizes to fall back on: those of MTUs of 9000 (IPv6), 1500 (IPv4, IPv6), a tunnel's 1400,
@@ -43,7 +43,7 @@ impl Shape {
 
     /// Whether a burst of `length` flow bytes takes more than one datagram, and so tests the shape.
     fn is_tested_by(self, length: u32) -> bool {
-        length as usize + ENVELOPE_BYTES + DataHeader::BYTES > self.datagram_bytes as usize
+        length as usize + DATA_OVERHEAD > self.datagram_bytes as usize
     }
 }
 

@@ -23,6 +23,10 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
+        for (handle, sender) in self.outstanding.take_quiet(common.paths.passed_before()) {
+            common.paths.lagging_senders.owes(now, sender);
+            self.settle(now, common, handle);
+        }
         let before = self.window.granted + self.window.apart;
         self.window.unread = match common.has_backlog {
             true => self.outstanding.cost_of_overtaken(),
@@ -91,7 +95,9 @@ impl Receiver {
                 .filter(|&(due, _)| !self.window.has_room_beside(&common.paths, due))
                 .map(|(_, until)| until),
         };
-        if self.next_grant.is_some() || !self.window.has_disk_room(&common.paths, headroom) {
+        let coflow = (flow.key.ticket, flow.disk_rank(now, common));
+        if self.next_grant.is_some() || !self.window.has_disk_room(&common.paths, coflow, headroom)
+        {
             return None;
         } else if flow.is_from(common.host) {
             return Some(common.config.burst_bytes.into());
@@ -100,7 +106,9 @@ impl Receiver {
             common.config.quantum(),
             flow.meta.length - flow.claimed.prefix(),
         );
-        let opens_at = self.window.opens_at(&common.paths, flow.granted, left)?;
+        let skips_pace = common.coflows.is_slight(flow.place.slot)
+            && (self.window).can_skip_pace(now, &common.paths, common.config.cost_of(left));
+        let opens_at = (self.window).opens_at(&common.paths, flow.granted, left, skips_pace)?;
         // A flow's last bytes go with those before them, which saves short flows a round trip.
         let usual = if left <= 2 * quantum { left } else { quantum };
         let narrow = common.paths.narrow_grant(&common.config, flow.offerer());
@@ -160,13 +168,18 @@ impl Receiver {
         common.ask(now, (Side::Receives, to), &flow.place, gap.start, has_more);
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
         let issue = common.paths.issue(now, self.window.granted, length.into());
+        let is_slight = common.coflows.is_slight(flow.place.slot);
         let patience = common.paths.patience(to);
         (self.outstanding).add(&common.config, to, &grant, issue, patience);
         self.settle(now, common, handle);
         if to != common.host {
             self.open_inlet(now, common, handle, length);
-            self.window
-                .book(since, &common.paths, common.config.cost_of(length));
+            self.window.book(
+                since,
+                &common.paths,
+                common.config.cost_of(length),
+                is_slight,
+            );
         }
     }
 

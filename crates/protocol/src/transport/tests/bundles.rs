@@ -3,6 +3,9 @@
 use super::*;
 use crate::{Digest, Stamp};
 
+/// 25 Gbps.
+const FAST: u64 = 250 * RATE;
+
 /// Has host 0 offer host 1 flows of these lengths, each from a source of its own.
 fn start(net: &mut Net, lengths: &[u64], stamp: impl Fn(u32) -> Stamp) -> Ticket {
     net.has_digests = true;
@@ -68,13 +71,23 @@ fn offers_with_the_longest_stamps_fit_the_smallest_datagram() {
 
 #[test]
 fn each_byte_is_stored_once_whenever_flows_leave_their_bundles() {
+    disturb_bundles(RATE);
+}
+
+#[test]
+fn each_byte_is_stored_once_whenever_flows_leave_the_long_bundles_of_a_fast_link() {
+    disturb_bundles(FAST);
+}
+
+fn disturb_bundles(rate: u64) {
     for (seed, policy) in (0..90).zip(Policy::ALL.into_iter().cycle()) {
-        let (mut net, mut rng) = (Net::new(policy, 2, seed), fastrand::Rng::with_seed(seed));
+        let mut net = Net::with(Config::new(policy, rate, 8972), 2, seed);
+        let mut rng = fastrand::Rng::with_seed(seed);
         (net.network.loss, net.network.copies) = (0.1, 0.1);
         let lengths = Vec::from_iter((0..150).map(|_| rng.u64(..40_000) >> rng.u32(..18)));
         let ticket = start(&mut net, &lengths, quiet);
         for _ in 0..seed % 9 {
-            net.run_until(net.now + rng.u64(..20 * MILLISECOND));
+            net.run_until(net.now + rng.u64(..20 * MILLISECOND * RATE / rate));
             let flow = net.flows[rng.usize(..lengths.len())];
             match rng.bool() {
                 true => net.hosts[0].send(net.now, flow),
@@ -159,4 +172,105 @@ fn a_flow_that_leaves_its_bundle_just_as_that_gets_room_has_room_too() {
     net.hosts[1].bar(net.now, net.flows[0].key, Some(9));
     net.run_until(100 * SECOND);
     net.assert_each_byte_stored_once();
+}
+
+/// Hands over what one host has for the other, but for the datagrams that are `lost`. Returns how many it had.
+fn pass(net: &mut Net, (from, to): (usize, usize), lost: &[usize]) -> usize {
+    let all = Vec::from_iter(std::iter::from_fn(|| {
+        net.hosts[from].poll_datagram(net.now)
+    }));
+    for (_, (_, bytes)) in all
+        .iter()
+        .enumerate()
+        .rev()
+        .filter(|it| !lost.contains(&it.0))
+    {
+        net.hosts[to].handle_datagram(net.now, from as HostId, bytes);
+    }
+    all.len()
+}
+
+/// Host 1 has been sent one bundle of 200 flows. Returns its pieces, which are not yet saved.
+fn sent_bundle() -> (Net, Vec<Piece>) {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, FAST, 8972), 2, 1);
+    start(&mut net, &[100; 200], quiet);
+    assert_eq!([(0, 1), (1, 0)].map(|way| pass(&mut net, way, &[])), [1, 1]);
+    let burst = net.hosts[0].poll_burst(0).unwrap();
+    let fresh = net.hosts[1].handle_data(0, 0, burst.header, burst.length);
+    let pieces = Vec::from_iter(fresh.unwrap().pieces().map(|it| it.1));
+    (net, pieces)
+}
+
+#[test]
+fn a_long_bundle_is_delivered_whichever_parts_of_its_answer_are_lost_and_in_any_order() {
+    for lost in [&[][..], &[0], &[3], &[1, 2], &[0, 1, 2, 3]] {
+        let (mut net, pieces) = sent_bundle();
+        (pieces.into_iter()).for_each(|piece| save(&mut net.hosts[1], 0, piece, true));
+        assert_eq!(pass(&mut net, (1, 0), lost), 4);
+        assert_eq!(net.hosts[0].sender.len(), usize::from(!lost.is_empty()));
+        let mut delivered = Vec::new();
+        for ms in 0..3_000 {
+            net.now = ms * MILLISECOND;
+            net.hosts[0].handle_timeout(net.now);
+            pass(&mut net, (0, 1), &[]);
+            pass(&mut net, (1, 0), &[]);
+            while let Some(Event::Delivered { key, digest }) = net.hosts[0].poll_event() {
+                delivered.extend(digest.and(Some(key.flow.index)));
+            }
+        }
+        delivered.sort_unstable();
+        assert_eq!(delivered, Vec::from_iter(0..200));
+    }
+}
+
+#[test]
+fn control_hears_of_a_bundles_last_flow_at_once_and_of_the_others_soon() {
+    let (mut net, mut pieces) = sent_bundle();
+    let receiver = &mut net.hosts[1];
+    for piece in pieces.drain(..100) {
+        save(receiver, 0, piece, true);
+    }
+    assert!(!receiver.has_events());
+    assert_eq!(receiver.next_deadline(), Some(events::LINGER));
+    receiver.handle_timeout(events::LINGER);
+    assert!(receiver.has_events());
+    assert_eq!(std::iter::from_fn(|| receiver.poll_event()).count(), 100);
+    for (left, piece) in (0..100).rev().zip(pieces) {
+        save(receiver, events::LINGER, piece, true);
+        assert_eq!(receiver.has_events(), left == 0);
+    }
+}
+
+#[test]
+fn a_bundle_fills_a_long_path_as_soon_as_one_flow_of_its_length_does() {
+    let [bundled, whole] = [&[36_000; 200][..], &[7_200_000]].map(|lengths| {
+        let mut net = Net::with(Config::new(Policy::FifoTiers, FAST, 8972), 2, 1);
+        net.network.delay = MILLISECOND / 2;
+        // From this the sender learns the round trip.
+        for _ in 0..20 {
+            start(&mut net, &[1], quiet);
+            net.run_until(net.now + 5 * MILLISECOND);
+        }
+        let began = net.now;
+        start(&mut net, lengths, quiet);
+        net.run_until(SECOND);
+        net.saved_at.values().max().unwrap() - began
+    });
+    assert!(bundled <= whole * 21 / 20, "{bundled} and {whole}");
+}
+
+#[test]
+fn a_flow_that_is_cancelled_or_sent_again_after_part_of_its_bundles_answer_is_not_delivered() {
+    for is_sent_again in [false, true] {
+        let (mut net, pieces) = sent_bundle();
+        (pieces.into_iter()).for_each(|piece| save(&mut net.hosts[1], 0, piece, true));
+        pass(&mut net, (1, 0), &[3]);
+        let (flow, sender) = (net.flows[0], &mut net.hosts[0]);
+        match is_sent_again {
+            true => sender.send(0, flow),
+            false => sender.cancel(0, flow.key),
+        }
+        assert_eq!(sender.poll_event(), None);
+        assert_eq!(sender.sender.len(), 199 + usize::from(is_sent_again));
+    }
 }

@@ -156,6 +156,15 @@ fn frames_keep_their_bytes() {
             },
             "81210000000000010000000000000000000000000000003701020304",
         ),
+        (
+            Frame::BundleEnded {
+                sender,
+                first: 0x40,
+                digests: vec![None, Some(0x37.into())],
+                report: None,
+            },
+            "842100000000004002000100000000000000000000000000000037",
+        ),
         (Frame::Ping, "90"),
         (Frame::Pong, "a0"),
         (Frame::Heard { rung: 3 }, "b003"),

@@ -1,5 +1,7 @@
 //! A peer that cannot use its credit, turn or seat holds up no stage between healthy hosts.
 
+use std::collections::VecDeque;
+
 use super::*;
 
 const HALF_GIGABIT: u64 = 62_500_000;

@@ -120,9 +120,10 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
         } => out.put(SAVED, false, (six(sender), digest), report),
         Frame::BundleEnded {
             sender,
+            first,
             digests,
             report,
-        } => out.put(SAVED, true, (six(sender), digests), report),
+        } => out.put(SAVED, true, (six(sender), first, digests), report),
         Frame::MakeWay { priority } => out.put(MAKE_WAY, false, priority, None),
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
@@ -236,6 +237,7 @@ impl<'a> Reader<'a> {
             }),
             SAVED if lead & VARIANT != 0 => Frame::BundleEnded {
                 sender: self.handle()?,
+                first: self.take()?,
                 digests: self.take()?,
                 report: self.report(lead)?,
             },

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::fields::{Demand, Handle, Report, Tail};
 use super::usage::{Rate, UsageFields};
-use crate::transport::bundle::Row;
+use crate::transport::bundle::{Lineup, Row};
 use crate::transport::side::Side;
 use crate::{Digest, FlowKey, FlowMeta};
 
@@ -15,7 +15,7 @@ pub struct Offer {
     /// A bundle has the key and stamp of its first flow, and the length of them all.
     pub key: FlowKey,
     pub meta: FlowMeta,
-    pub bundle: Option<Arc<[Row]>>,
+    pub bundle: Option<Arc<Lineup<Row>>>,
     pub sender: Handle,
     pub demand: Demand,
     pub report: Report,
@@ -154,10 +154,11 @@ pub enum Frame {
         digest: Option<Digest>,
         report: Option<Report>,
     },
-    /// The receiver has done with a bundle, or will not take it. Each flow that has a digest here is
-    /// durable, and the others are to be offered alone.
+    /// The receiver has done with a bundle. It speaks for the flows from the one numbered `first`: those with a
+    /// digest are durable, and the others are to be offered alone. With none listed, it will not take the bundle.
     BundleEnded {
         sender: Handle,
+        first: u8,
         digests: Vec<Option<Digest>>,
         report: Option<Report>,
     },

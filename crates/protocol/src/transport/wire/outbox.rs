@@ -4,10 +4,13 @@ use std::collections::VecDeque;
 
 use super::codec::{FRAME_BYTES, as_next_version, encode};
 use super::frames::Frame;
+use super::header::DataHeader;
 use crate::HostId;
 
 /// Bytes that the driver adds to each datagram to address and seal it.
 pub const ENVELOPE_BYTES: usize = 30;
+/// What a data datagram holds besides flow bytes and news. Its envelope has 8 bytes more, of its nonce.
+pub const DATA_OVERHEAD: usize = ENVELOPE_BYTES + 8 + DataHeader::BYTES;
 
 pub struct Outbox {
     datagrams: VecDeque<(HostId, Vec<u8>)>,

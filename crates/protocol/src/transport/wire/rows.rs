@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::transport::bundle::{MOST_FLOW_BYTES, MOST_FLOWS, Row};
+use crate::transport::bundle::{Lineup, MOST_FLOW_BYTES, MOST_FLOWS, Row};
 use crate::{FlowId, FlowMeta, Stamp};
 
 /// With the rest of its offer, a list of this size fits the smallest datagram.
@@ -38,7 +38,7 @@ pub fn pack(rows: &[Row]) -> Vec<Difference> {
 }
 
 /// `whole` is what the offer says of the bundle. `None` unless these are distinct flows that make it up.
-pub fn unpack(whole: Row, differences: Vec<Difference>) -> Option<Arc<[Row]>> {
+pub fn unpack(whole: Row, differences: Vec<Difference>) -> Option<Arc<Lineup<Row>>> {
     let (mut rows, mut row) = (Vec::<Row>::with_capacity(differences.len()), whole);
     for Difference {
         index,
@@ -56,12 +56,13 @@ pub fn unpack(whole: Row, differences: Vec<Difference>) -> Option<Arc<[Row]>> {
                 stamp: stamp.unwrap_or(row.meta.stamp),
             },
         };
-        let fits = rows.len() < MOST_FLOWS && row.meta.length <= MOST_FLOW_BYTES;
-        if !fits || rows.iter().any(|other| other.flow == row.flow) {
+        if rows.len() == MOST_FLOWS || row.meta.length > MOST_FLOW_BYTES {
             return None;
         }
         rows.push(row);
     }
-    let length: u64 = rows.iter().map(|row| row.meta.length).sum();
-    (!rows.is_empty() && length == whole.meta.length).then(|| rows.into())
+    let mut indexes = Vec::from_iter(rows.iter().map(|row| row.flow.index));
+    indexes.sort_unstable();
+    let (are_distinct, rows) = (indexes.is_sorted_by(|a, b| a < b), Lineup::of_rows(rows));
+    (are_distinct && !rows.is_empty() && rows.bytes() == whole.meta.length).then(|| rows.into())
 }

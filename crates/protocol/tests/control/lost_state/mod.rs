@@ -108,7 +108,6 @@ fn no_loss_among_nine_stable_hosts_gives_a_wrong_answer() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_lone_backup_from_before_a_move_brings_back_six_keepers() {
     let case = Case {
         fates: [&[Fate::Copy][..], &[Fate::Destroyed; 5]].concat(),
@@ -116,5 +115,17 @@ fn a_lone_backup_from_before_a_move_brings_back_six_keepers() {
         moves: Moves::BeforeLoss,
         workers_restart: true,
     };
-    assert!(!case.play().broken.contains_key("stuck"), "a known issue");
+    assert_eq!(case.play().broken, BTreeMap::new());
+}
+
+/// The steward outlives the loss, and its record, by which the receiver is relieved, overtakes the restored one.
+#[test]
+fn a_record_that_goes_back_and_forth_deletes_no_last_copy() {
+    let case = Case {
+        fates: vec![Fate::Copy, Fate::Destroyed],
+        minority: 0,
+        moves: Moves::BeforeLoss,
+        workers_restart: false,
+    };
+    assert_eq!(case.play().broken, BTreeMap::new());
 }

@@ -174,7 +174,7 @@ impl Chaos<'_> {
                         || !(0..stream.lengths(attempt).len() as u32).all(exists),
                     "each of its flows has had a sound copy all along",
                 )?;
-                self.explain(world.now, number, Some(batch), cause)?;
+                self.explain((world.now, None), number, Some(batch), cause)?;
             }
             Fate::Dropped(cause) if cause.code == Code::Withdrawn => {
                 ensure(attempt.is_withdrawing, "nobody asked")?
@@ -183,7 +183,7 @@ impl Chaos<'_> {
             Fate::Dropped(cause) if cause.code == Code::Superseded => {
                 ensure(is_won, "its task was not won")?
             }
-            Fate::Dropped(cause) => self.explain(world.now, number, Some(batch), cause)?,
+            Fate::Dropped(cause) => self.explain((world.now, None), number, Some(batch), cause)?,
         }
         let attempt = &mut self.streams.all[number].attempts[batch as usize];
         match event.fate {
@@ -257,7 +257,7 @@ impl Chaos<'_> {
                     (is_lost || !stream.formers.is_empty()) && !is_source,
                     &error.message,
                 )?;
-                self.explain(now, number, None, &error)
+                self.explain((now, None), number, None, &error)
             }
             None => Err("no verdict at the end".into()),
         }
@@ -276,6 +276,13 @@ impl Chaos<'_> {
         (self.holders_of_batch(stream, batch)).any(|host| self.may_have_lost_flows(host))
     }
 
+    /// A receiver may have asked for a saved batch's flow again from then on.
+    fn at_risk_since(&self, stream: &Stream, batch: u32) -> Nanos {
+        let holders = self.holders_of_batch(stream, batch);
+        let losses = holders.filter_map(|host| self.saved.lost_at.get(&host).copied());
+        losses.fold(stream.attempts[batch as usize].saved_at, Nanos::min)
+    }
+
     /// Whether a receiver that was to hand the batch on has been out of reach for most of the host timeout.
     fn had_lost_former(&self, now: Nanos, stream: &Stream, batch: u32) -> bool {
         self.holders_of_batch(stream, batch).any(|host| {
@@ -284,10 +291,10 @@ impl Chaos<'_> {
         })
     }
 
-    /// Checks that the cause of a failure, of this batch or any, has occurred.
+    /// Checks that the cause of a failure, of this batch or any, has occurred. A read's has the time of its call.
     fn explain(
         &mut self,
-        now: Nanos,
+        (now, read_at): (Nanos, Option<Nanos>),
         number: usize,
         batch: Option<u32>,
         error: &Error,
@@ -325,15 +332,18 @@ impl Chaos<'_> {
             // Only another of its receivers could show that a changed source still has a saved batch's lost flow.
             Code::HostLost
                 if let Some(host) = error.host
-                    && self.away_ms(now, host) > 0.0
                     && spoiled.iter().any(|batch| {
+                        let since = read_at.unwrap_or_else(|| self.at_risk_since(stream, *batch));
                         stream.attempts[*batch as usize].is_saved
+                            && self.may_be_silent(now, host, since)
                             && may_lack(batch)
                             && self.holders_of_batch(stream, *batch).any(|it| it == host)
                     }) =>
             {
                 Ok(())
             }
+            // Its source is a saved flow, and the refusal of that loan has been judged.
+            _ if self.streams.lacked_room_for(number, error) => Ok(()),
             _ => {
                 let event = Event::TurnedAway {
                     coflow: coflow(number),
@@ -397,6 +407,9 @@ impl Chaos<'_> {
                 stream.attempts[batch as usize].is_refused = true
             }
             (_, Ask::Reroute(_)) if names_leaver => {}
+            // A steward may have taken an entry from that host meanwhile.
+            (Code::Conflict, Ask::Reroute(_))
+                if stream.routes.is_some() && error.message.contains("cannot go back") => {}
             (Code::Released | Code::Expired, _) if stream.phase >= Phase::Releasing => {}
             (Code::NotFound, Ask::Release) if stream.ticket.is_none() => {}
             (Code::BadManifest, Ask::Release)
@@ -433,7 +446,7 @@ impl Chaos<'_> {
                     && self.streams.all[call.stream]
                         .former_receivers
                         .contains(&host)
-                    && self.away_ms(now, host) > 0.0
+                    && self.may_be_silent(now, host, call.made)
                     && !call.is_last_read => {}
             // A failed coflow's cause may be another batch's.
             (
@@ -443,7 +456,10 @@ impl Chaos<'_> {
                 | Ask::Withdraw(_)
                 | Ask::Reroute(_)
                 | Ask::Partitions(_),
-            ) => self.explain(now, call.stream, None, error)?,
+            ) => {
+                let read_at = matches!(call.ask, Ask::Read(_)).then_some(call.made);
+                self.explain((now, read_at), call.stream, None, error)?
+            }
             _ => return Err("no such answer is due".into()),
         }
         Ok(true)

@@ -1,7 +1,7 @@
 //! What a stream does next, and the files that its attempts have.
 
 use tagflow_measure::history::Event;
-use tagflow_protocol::manifest::Receiver;
+use tagflow_protocol::manifest::{Few, Receiver};
 use tagflow_protocol::request::{Call, Code, Error, Following, PartitionQuery, Status};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{FlowId, HostId, MILLISECOND, SECOND};
@@ -45,10 +45,10 @@ impl Stream<'_> {
                         shuffle::source(FIRST_STREAM + stream, number as usize),
                         None,
                     );
-                    group.receivers = vec![Receiver {
+                    group.receivers = Few::from([Receiver {
                         host: attempt.sender,
                         bytes: None,
-                    }];
+                    }]);
                     return Call::Add { number, batch };
                 }
                 let bounds =

@@ -31,6 +31,7 @@ pub struct Batches {
     pub has_dropped: bool,
     /// See [`Fates::owed`].
     pub owed: BTreeSet<u32>,
+    arrivals: u32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -56,6 +57,8 @@ enum Told {
 #[derive(Default)]
 struct Batch {
     state: State,
+    /// Its place among the batches that this host has a part in, which come in the log's order.
+    arrival: Option<u32>,
     receives: Vec<Receives>,
     /// How many of those flows are not saved here.
     lacking: u32,
@@ -113,6 +116,18 @@ impl Batches {
             .is_some_and(|it| it.state == State::Dropped)
     }
 
+    pub fn arrival_of(&self, number: u32) -> u32 {
+        (self.all.get(&number).and_then(|it| it.arrival)).unwrap_or(u32::MAX)
+    }
+
+    pub fn lacking_in(&self, number: u32) -> u32 {
+        self.all.get(&number).map_or(0, |it| it.lacking)
+    }
+
+    pub fn offered_bytes(&self, number: u32) -> u64 {
+        self.all.get(&number).map_or(0, |it| it.offered_bytes)
+    }
+
     /// Whether it has been a receiver of a saved batch that an heir lacks.
     pub fn is_owing(&self) -> bool {
         (self.owed.iter()).any(|number| self.all.get(number).is_some_and(|it| it.is_former))
@@ -133,7 +148,9 @@ impl Batches {
 
     /// The part adds and frees so much [memory](Part::footprint).
     pub fn take_on(&mut self, part: &Part, (added, freed): (u64, u64)) {
-        let batch = self.edit(part.batch);
+        self.arrivals += 1;
+        let (arrival, batch) = (self.arrivals, self.edit(part.batch));
+        batch.arrival.get_or_insert(arrival);
         batch.receives.extend(&part.receives);
         batch.lacking += part.flows_in() as u32;
         batch.flows += part.flows_in() + part.flows_out();
@@ -142,6 +159,9 @@ impl Batches {
         if let Some(change) = &part.change {
             batch.is_heir |= !part.receives.is_empty();
             batch.is_former |= !change.leaving.is_empty();
+            // If what is left must be refused too, that is found again.
+            let is_freed = batch.state == State::Moving && !change.leaving.is_empty();
+            batch.fault.take_if(|it| is_freed && it.refuser().is_some());
             batch.flows -= change.flows_in() + change.flows_out;
             let left = BTreeSet::from_iter(change.leaving.iter().map(|it| it.0.first));
             let resized = BTreeSet::from_iter(&change.resized);
@@ -250,6 +270,17 @@ impl Member {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
     }
 
+    pub(super) fn is_moving_batch(&self, number: u32) -> bool {
+        let batch = self.batches.as_ref().and_then(|it| it.all.get(&number));
+        !self.is_decided() && batch.is_some_and(|it| it.state == State::Moving)
+    }
+
+    /// Whether it would take room for a batch that has no fate.
+    pub(super) fn awaits_flows_of(&self, number: u32) -> bool {
+        let batch = self.batches.as_ref().and_then(|it| it.all.get(&number));
+        self.is_moving_batch(number) && batch.is_some_and(|it| it.lacking > 0 && it.fault.is_none())
+    }
+
     pub fn is_independent_and_open(&self) -> bool {
         self.batches.is_some() && !self.is_decided()
     }
@@ -287,6 +318,7 @@ impl Member {
     ) {
         for (first, sum) in fates.sums {
             self.sources.let_go(cx, (net, &mut all.tokens), first, sum);
+            self.note_saved_source(cx, first);
             self.source_faults.edit(|all| all.remove(&first));
         }
         self.add_readings(fates.read);
@@ -364,11 +396,7 @@ impl Member {
         }
         for flow in flows {
             self.count(flow, None);
-            if let Some(doubts) = &mut self.content.doubts {
-                doubts.forget(flow);
-                doubts.aside.remove(&flow);
-                doubts.shelf.remove(&flow);
-            }
+            self.copies.forget_all(flow);
             self.incoming.remove(&flow);
             all.readers.refuse(cx, self.key_of(flow), failure);
             net.bar(self.key_of(flow), None);
@@ -389,13 +417,10 @@ impl Member {
         let saved = self.count(flow, None).or_else(|| net.take_saved(key));
         self.incoming.remove(&flow);
         let mut numbers = BTreeSet::from_iter(saved.map(|it| it.number).into_iter().chain([0]));
-        if let Some(doubts) = &mut self.content.doubts {
-            doubts.forget(flow);
-            let shelf = doubts.shelf.remove(&flow).unwrap_or_default();
-            for other in doubts.aside.remove(&flow).into_iter().chain(shelf) {
-                numbers.extend(other.next.into_iter().chain([other.copy.number]));
-            }
+        for other in self.copies.others(flow) {
+            numbers.extend(other.next.into_iter().chain([other.copy.number]));
         }
+        self.copies.forget_all(flow);
         net.bar(key, None);
         net.forget(key);
         for number in numbers {
@@ -455,15 +480,14 @@ impl Member {
         (std::mem::replace(&mut batch.told, told) != told).then_some(word)
     }
 
+    pub(super) fn has_whole_batch(&self, number: u32) -> bool {
+        self.whole(number).is_some()
+    }
+
     /// The batch, if this host has all its flows and doubts none.
     fn whole(&self, number: u32) -> Option<&Batch> {
         let batch = self.batches.as_ref()?.all.get(&number)?;
-        let mut unjudged = self
-            .content
-            .doubts
-            .iter()
-            .flat_map(|it| it.unjudged.range(FlowId::all_of(number)));
-        (batch.lacking == 0 && !batch.receives.is_empty() && unjudged.next().is_none())
+        (batch.lacking == 0 && !batch.receives.is_empty() && !self.copies.any_unjudged_in(number))
             .then_some(batch)
     }
 
@@ -645,8 +669,8 @@ impl Member {
             host: cause.host,
             ..Error::new(code_of_loss(cx, cause), message)
         };
-        match self.content.aside(flow) {
-            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
+        match self.copies.aside(flow) {
+            Some(aside) => self.read_or_refuse(cx, flow, aside.copy, Some(error)),
             None => self.deny(flow, error),
         }
     }

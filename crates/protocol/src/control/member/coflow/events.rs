@@ -5,6 +5,7 @@ use crate::control::context::Context;
 use crate::control::member::resources::Resources;
 use crate::io::SourceInfo;
 use crate::request::Error;
+use crate::step::Step;
 use crate::transport::{Port, Question};
 use crate::{Digest, FlowId, Nanos};
 
@@ -37,6 +38,7 @@ impl Member {
         }
         self.settle(cx, all, net);
         if !self.lacks_flows() {
+            Step::Saved.log(self.id);
             (self.report_at, self.fetching) = (Some(cx.now()), false);
             self.check_declared(cx);
         }
@@ -50,6 +52,7 @@ impl Member {
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) {
+        Step::Opened.log(self.id);
         let before = self.sources.opened();
         let faulty = result
             .is_err()
@@ -111,6 +114,7 @@ impl Member {
     ) {
         (self.sources).on_delivered(cx, (net, &mut all.tokens), flow, digest);
         if !self.sources.is_busy() {
+            Step::Delivered.log(self.id);
             // This only matters if the host dies, so it waits: most coflows are released first.
             self.report_at
                 .get_or_insert(cx.now() + cx.link().patience());
@@ -127,7 +131,7 @@ impl Member {
         match question {
             Question::Report => (self.polled, self.report_at) = (true, Some(cx.now())),
             Question::Check => self.check(cx, all, net),
-            Question::Supply => {}
+            Question::Supply | Question::Sample => {}
         }
     }
 }

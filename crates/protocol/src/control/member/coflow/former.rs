@@ -4,9 +4,12 @@
 //! [shelf](super::shelf) until the coflow is complete, and the steward has had its successor read back.
 //! After a failure it is served like any other saved flow. One of a saved batch is also sent to its new receiver.
 
+use std::collections::BTreeSet;
+
 use super::{Availability, Member};
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::{Aside, LastRead, term};
+use crate::control::member::content::term;
+use crate::control::member::copy_states::{Aside, LastRead};
 use crate::control::member::resources::Resources;
 use crate::control::message::Shortage;
 use crate::control::shares::routes::wrong_host;
@@ -29,44 +32,54 @@ impl Member {
         if let (Some(_), Some(batches)) = (self.incoming.remove(&flow), &mut self.batches) {
             batches.count(flow, true, false);
         }
-        let aside = self.content.doubts.as_mut().and_then(|doubts| {
-            doubts.forget(flow);
-            doubts.aside.remove(&flow)
-        });
+        let aside = self.copies.aside(flow);
         net.bar(key, None);
         if let Some(aside) = aside {
-            self.shelve(flow, aside);
+            self.copies.shelve(flow, aside);
         }
         if let Some(copy) = saved {
             // The transport goes on counting it, so it keeps its room.
             self.rerouted.get_or_insert_default().former_bytes += copy.meta.length;
-            self.shelve(flow, Aside::new(copy, false, None));
+            self.copies.shelve(flow, Aside::new(copy, false, None));
         } else {
             net.forget(key);
             let unfinished = aside.and_then(|it| it.next).unwrap_or(0);
-            if (self.shelf_of(flow).iter()).all(|it| it.copy.number != unfinished) {
+            if (self.copies.shelf(flow).iter()).all(|it| it.copy.number != unfinished) {
                 cx.output(Output::DiscardFlow(key.with_copy(unfinished)));
             }
         }
-        all.readers.refuse(cx, key, &wrong_host(flow, to));
+        let guide = wrong_host(flow, to).on_spare_if(self.room.wait.is_some());
+        all.readers.refuse(cx, key, &guide);
     }
 
     /// Acts on the verdict, if there is one. [`Member::settle`] must follow.
     pub(super) fn settle_former_copies(&mut self, cx: &mut Context, net: &mut Port) {
         let is_kept = self.is_complete() && self.content.keeps_formers;
         let is_due = self.is_decided() && self.has_given_up_flows() && !is_kept;
-        let Some(doubts) = self.content.doubts.as_mut().filter(|_| is_due) else {
+        if !is_due {
             return;
-        };
-        let is_former = |flow: &FlowId, _: &mut _| !self.incoming.contains_key(flow);
-        for (flow, mut copies) in Vec::from_iter(doubts.shelf.extract_if(.., is_former)) {
-            let key = self.key_of(flow);
-            if self.is_complete() {
-                net.forget(key);
+        }
+        let shelved = self.copies.shelved().map(|it| it.0);
+        let formers = BTreeSet::from_iter(shelved.filter(|it| !self.incoming.contains_key(it)));
+        let is_complete = self.is_complete();
+        if std::mem::replace(
+            &mut self.rerouted.get_or_insert_default().was_cleared,
+            is_complete,
+        ) {
+            // A disk has brought these since. A new share has the gate hear its witnesses again.
+            if !formers.is_empty() {
+                self.tie.seek(cx.now());
+            }
+            return;
+        }
+        for flow in formers {
+            let copies = self.copies.shelf(flow);
+            if is_complete {
+                net.forget(self.key_of(flow));
                 for Aside { copy, .. } in copies {
-                    cx.output(Output::DiscardFlow(key.with_copy(copy.number)));
+                    self.discard(cx, flow, copy);
                 }
-            } else if let Some(Aside { copy, .. }) = copies.pop() {
+            } else if let Some(&Aside { copy, .. }) = copies.last() {
                 // A reader may have begun with the successor.
                 (self.content.first_hand, self.content.replayed_draft) = (false, false);
                 self.rerouted.get_or_insert_default().revived.insert(flow);
@@ -76,9 +89,6 @@ impl Member {
                 }
                 let sender = None;
                 self.receive(flow, FlowCopy { sender, ..copy });
-                for other in copies {
-                    self.shelve(flow, other);
-                }
             }
         }
         self.rerouted.get_or_insert_default().former_bytes = 0;
@@ -86,11 +96,15 @@ impl Member {
 
     /// Those that it has former copies of, in order. One that has proved useless does not count.
     pub(super) fn former_flows(&self) -> impl Iterator<Item = FlowId> {
-        let shelved = self.content.doubts.iter().flat_map(|it| &it.shelf);
-        let formers = shelved.filter(|it| !self.incoming.contains_key(it.0));
-        formers
-            .filter(|&(&flow, all)| all.iter().any(|it| self.may_serve(flow, it)))
-            .map(|it| *it.0)
+        let formers = self
+            .copies
+            .shelved()
+            .filter(|it| !self.incoming.contains_key(&it.0));
+        let mut last = None;
+        (formers
+            .filter(|it| self.may_serve(it.0, it.1))
+            .map(|it| it.0))
+        .filter(move |&flow| last.replace(flow) != Some(flow))
     }
 
     fn may_serve(
@@ -108,14 +122,8 @@ impl Member {
 
     /// Whether it has a former copy of a saved batch that its new receiver still lacks.
     pub(super) fn owes_former_copies(&self) -> bool {
-        let (Some(batches), Some(doubts)) = (&self.batches, &self.content.doubts) else {
-            return false;
-        };
-        let mut flows = batches
-            .owed
-            .iter()
-            .flat_map(|&it| doubts.shelf.range(FlowId::all_of(it)));
-        flows.any(|(flow, _)| !self.incoming.contains_key(flow))
+        let owed = self.batches.iter().flat_map(|it| &it.owed);
+        (owed.flat_map(|&it| self.copies.shelved_in(it))).any(|it| !self.incoming.contains_key(&it))
     }
 
     /// Only a saved batch's copy is proven, since the log has its term if it has ever had two versions.
@@ -125,10 +133,13 @@ impl Member {
         flow: FlowId,
     ) -> Availability {
         let is_sound = |it: &&Aside| it.last_read == LastRead::Sound && self.may_serve(flow, it);
-        let Some(&Aside { copy, .. }) = self.shelf_of(flow).iter().find(is_sound) else {
+        let Some(&Aside { copy, .. }) = self.copies.shelf(flow).iter().find(is_sound) else {
             return Availability::Lacking(Shortage::Passing);
         };
-        let Some(digest) = copy.digest().filter(|_| !self.is_being_read(flow, copy)) else {
+        let Some(digest) = copy
+            .digest()
+            .filter(|_| !self.copies.is_being_read(flow, copy))
+        else {
             self.reread(cx, flow, copy);
             return Availability::Later;
         };

@@ -20,15 +20,26 @@ pub enum Availability {
 
 impl Member {
     pub fn coflow_ticket(&self) -> Ticket {
-        self.copy_of.as_deref().copied().unwrap_or(self.ticket)
+        self.derived_from.as_deref().copied().unwrap_or(self.ticket)
     }
 
     /// Whether it has flows that a reader may come for, or is to get some.
     pub fn holds_flows(&self) -> bool {
         match self.failure() {
-            Some(_) => self.saved > 0 || self.content.doubts.is_some(),
+            Some(_) => self.saved > 0 || !self.copies.are_all_plain(),
             None => !self.incoming.is_empty(),
         }
+    }
+
+    /// Some flow of which it has a whole copy, in any state.
+    pub fn sample(&self) -> Option<FlowId> {
+        let mut counted = self
+            .incoming
+            .iter()
+            .filter(|it| it.1.is_some())
+            .map(|it| *it.0);
+        let mut others = self.copies.asides().chain(self.copies.shelved());
+        counted.next().or_else(|| Some(others.next()?.0))
     }
 
     /// A source may be its flow's last copy, until the steward says otherwise.
@@ -42,14 +53,13 @@ impl Member {
         let excuse = (self.excuse.as_ref())
             .filter(|it| it.number == cx.departures && !self.tie.is_seeking());
         let is_handed_over = excuse.is_some_and(|it| Some(it.held) == self.held_sum());
-        let is_sender = self.copy_of.is_none() && !self.sources.is_empty();
+        let is_sender = self.derived_from.is_none() && !self.sources.is_empty();
         let is_busy = self.sources.is_busy();
         match (&self.outcome, &self.batches) {
             (Outcome::Complete, _) => {
                 (self.holds_flows() && !(is_handed_over && self.lacks_flows()))
                     || is_busy
-                    // The gate has let all of a relieved receiver's lot go, whatever a late disk brings.
-                    || (!self.is_relieved && self.former_flows().next().is_some())
+                    || self.former_flows().next().is_some()
                     || (is_sender && excuse.is_none())
             }
             (Outcome::Failed(_), _) => self.holds_flows() && !is_handed_over,
@@ -88,9 +98,11 @@ impl Member {
 
     /// See [`Report::held`](crate::control::message::Report::held).
     pub(super) fn held_sum(&self) -> Option<Digest> {
-        let is_spare = |flow, other: &_| self.is_spare(flow, other);
+        let is_open = self.copies.any_questioned()
+            || self.copies.any_being_read()
+            || !self.copies.shelved().all(|it| self.is_spare(it.0, it.1));
         match self.saved {
-            _ if (self.content.doubts.as_ref()).is_some_and(|it| it.are_open(is_spare)) => None,
+            _ if is_open => None,
             0 => Some(Digest::default()),
             saved => self.content.sum(saved as usize),
         }
@@ -98,8 +110,7 @@ impl Member {
 
     /// Why it cannot tell which flows it lacks, if it cannot.
     pub(super) fn doubt(&self, cx: &Context) -> Option<Error> {
-        let mut unread = self.content.doubts.iter().flat_map(|it| it.doubted());
-        self.doubt_given(cx, unread.next().is_some())
+        self.doubt_given(cx, self.copies.doubted().next().is_some())
     }
 
     /// The same for some flows, given whether a disk has kept it from reading a copy of one of them.
@@ -133,15 +144,17 @@ impl Member {
         }
     }
 
-    /// Reads the saved flows that have no digest, and tries again those that could not be read.
+    /// Reads the copies that have no digest, and tries again those that could not be read.
     pub fn prepare_to_move(&mut self, cx: &mut Context) {
-        self.reread_all(cx, |it| it.digest().is_none());
-        let shelved = self.content.doubts.iter().flat_map(|it| it.shelf.keys());
-        for flow in Vec::from_iter(shelved.copied()) {
+        for flow in Vec::from_iter(self.copies.shelved().map(|it| it.0)) {
             self.digest_shelf(cx, flow);
         }
-        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
-        for flow in Vec::from_iter(aside.copied()) {
+        if !self.is_decided() {
+            // Its reports need both of the others anyway.
+            return;
+        }
+        self.reread_all(cx, |it| it.digest().is_none());
+        for flow in Vec::from_iter(self.copies.asides().map(|it| it.0)) {
             self.retry_aside(cx, flow);
         }
     }
@@ -204,10 +217,10 @@ impl Member {
 
     /// Whether it waits for its disk to read the flow.
     pub fn is_reading(&self, flow: FlowId) -> bool {
-        let others = self.other_copies(flow).map(|it| it.copy);
+        let others = self.copies.others(flow).map(|it| it.copy);
         others
             .chain(self.copy_of(flow))
-            .any(|it| self.is_being_read(flow, it))
+            .any(|it| self.copies.is_being_read(flow, it))
     }
 
     pub fn is_loan(&self) -> bool {
@@ -227,13 +240,15 @@ impl Member {
         &mut self,
         cx: &mut Context,
         flow: FlowId,
-        is_loan: bool,
+        loan: Option<Ticket>,
     ) -> Availability {
-        if is_loan && self.goes_by_readings() {
+        let Some(loan) = loan else {
+            return self.availability(cx, flow);
+        };
+        if self.goes_by_readings() {
             return self.availability_as_read(cx, flow);
         }
         match self.availability(cx, flow) {
-            other if !is_loan => other,
             Availability::Now(
                 key,
                 FlowMeta {
@@ -248,10 +263,10 @@ impl Member {
                 },
             ),
             Availability::Lacking(Shortage::Passing) => {
-                Availability::Lacking(self.tell_borrower(cx, flow))
+                Availability::Lacking(self.tell_loan(cx, flow, loan))
             }
             Availability::Later if self.failure().is_some() && self.copy_of(flow).is_none() => {
-                Availability::Lacking(self.tell_borrower(cx, flow))
+                Availability::Lacking(self.tell_loan(cx, flow, loan))
             }
             other => other,
         }
@@ -260,7 +275,7 @@ impl Member {
     fn availability(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
         if self.batches.is_some() && !self.is_complete() {
             return self.availability_in_batch(cx, flow);
-        } else if !self.incoming.contains_key(&flow) && !self.shelf_of(flow).is_empty() {
+        } else if !self.incoming.contains_key(&flow) && !self.copies.shelf(flow).is_empty() {
             return self.availability_of_former(cx, flow);
         }
         let Some(copy) = self.copy_of(flow) else {
@@ -278,12 +293,13 @@ impl Member {
             self.reread(cx, flow, copy);
             return Availability::Later;
         };
-        let is_in_review = self.is_being_read(flow, copy) || self.review_deadline().is_some();
+        let is_in_review =
+            self.copies.is_being_read(flow, copy) || self.review_deadline().is_some();
         let stamp = match self.is_complete() {
-            true if self.content.is_unproven(flow) && !is_in_review => {
+            true if self.copies.is_unproven(flow) && !is_in_review => {
                 return Availability::Lacking(self.shortage(cx));
             }
-            _ if self.content.withholds(flow) => return Availability::Later,
+            _ if self.copies.withholds(flow) => return Availability::Later,
             true => Stamp::Proven(digest),
             false => Stamp::First(digest),
         };
@@ -307,7 +323,7 @@ impl Member {
         if self.copy_of(flow).is_some_and(|it| is_it(&it)) {
             self.on_damage(cx, key);
         } else if !self.incoming.contains_key(&flow)
-            && let Some(former) = self.shelf_of(flow).iter().map(|it| it.copy).find(is_it)
+            && let Some(former) = self.copies.shelf(flow).iter().map(|it| it.copy).find(is_it)
         {
             self.reread(cx, flow, former);
         }

@@ -10,6 +10,8 @@ use crate::request::{Caller, Lapse};
 #[derive(Default)]
 pub struct Lease {
     ms: u64,
+    /// How long a permit lasts.
+    span: Nanos,
     /// The earliest time for the next renewal, unless one is under way.
     due: Option<Nanos>,
     /// There has been a reader since the last renewal started.
@@ -36,6 +38,7 @@ impl Lease {
         };
         Self {
             ms: brief.lease_ms,
+            span: permit_span(brief.lease_ms, brief.permit_ms),
             due: Some(cx.now() + covered),
             joined_at: brief.decision.is_none().then_some(cx.now()),
             ..Self::default()
@@ -48,8 +51,8 @@ impl Lease {
     }
 
     /// A steward has renewed the lease at this time or later.
-    pub fn note_renewal(&mut self, cx: &Context, at: Nanos) {
-        self.serves_until = (self.serves_until).max(at + permit_span(cx.config(), self.ms));
+    pub fn note_renewal(&mut self, at: Nanos) {
+        self.serves_until = (self.serves_until).max(at + self.span);
     }
 
     pub fn give_up_permit(&mut self) {
@@ -106,8 +109,8 @@ impl Member {
         let Some(joined_at) = self.lease.joined_at.take_if(|_| serves) else {
             return;
         };
-        if self.failure().is_none() && self.copy_of.is_none() && self.content.first_hand {
-            self.lease.note_renewal(cx, joined_at);
+        if self.failure().is_none() && self.derived_from.is_none() && self.content.first_hand {
+            self.lease.note_renewal(joined_at);
         }
         if self.bars_reads(cx.now()) && !self.incoming.is_empty() {
             self.lease.due = self.lease.due.map(|_| cx.now());

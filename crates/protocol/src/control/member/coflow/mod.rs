@@ -19,10 +19,13 @@ mod report;
 mod reroute;
 mod restored;
 mod room;
+mod samples;
+mod saved_terms;
 mod shelf;
 mod sizes;
 mod terms;
 mod undigested;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,21 +42,24 @@ use self::readings::Read;
 use self::reroute::Rerouted;
 pub use self::restored::Completion;
 use self::restored::Remembrance;
+use self::samples::Samples;
+use self::saved_terms::MissingTerms;
 use self::terms::Terms;
 use super::content::Content;
+use super::copy_states::CopyStates;
 use super::ledger::Charge;
 use super::resources::Resources;
 use super::room::Room;
 use super::sources::Sources;
 use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::turns::Chore;
-use crate::control::context::{Context, Flows, Records, Timer};
+use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::Excuse;
 use crate::control::register::Ballot;
 use crate::control::shares::Receives;
-use crate::io::{FlowCopy, Output};
+use crate::io::FlowCopy;
 use crate::request::Error;
 use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
@@ -66,18 +72,20 @@ pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
     /// The coflow's own ticket, if this one names a [copy](crate::control::record::holdings) or a loan.
-    pub copy_of: Option<Box<Ticket>>,
+    pub derived_from: Option<Box<Ticket>>,
     denials: Option<Box<Denials>>,
     pub loan: Option<Box<Borrowed>>,
     /// See [`Role::Relieved`].
     pub is_relieved: bool,
+    /// Since its last share, it has been told that the record has no place for the flows that it has.
+    pub is_unlisted: bool,
     /// Its disks may have flows that a restored record does not name.
     may_have_forgotten_flows: bool,
-    remembrance: Remembrance,
+    pub remembrance: Remembrance,
     /// See [`ToMember::Excused`](crate::control::message::ToMember::Excused).
     excuse: Option<Box<Excuse>>,
-    /// The number of the last departure that it has read its flows for.
-    prepared: Option<u32>,
+    /// The number of the last departure that it has read its flows for, and whether it had a verdict then.
+    prepared: Option<(u32, bool)>,
     /// By sender, the last departure that it was asked to vouch for, with the flows if it has yet to look at them.
     vouchings: Sparse<BTreeMap<HostId, (u32, Vec<crate::Run>)>>,
     /// The host's running time when it joined.
@@ -99,6 +107,7 @@ pub struct Member {
     /// Those that have been, until the verdict. Shorter copies may yet take the place of theirs.
     met: Sparse<Vec<(u32, Receives)>>,
     pub content: Content,
+    copies: CopyStates,
     pub sources: Sources,
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
@@ -107,6 +116,7 @@ pub struct Member {
     read: Option<Box<Read>>,
     proofs: Option<Box<Proofs>>,
     terms: Option<Box<Terms>>,
+    missing_terms: Option<Box<MissingTerms>>,
     /// The verdict's terms that the log has, as a share after it has told them.
     logged_terms: Sparse<BTreeMap<FlowId, Digest>>,
     /// Of its last order, and its last share.
@@ -119,9 +129,12 @@ pub struct Member {
     reported_sum: Option<Digest>,
     /// Whether the steward takes it to be reading flows back, once that has mattered.
     told_reading: Option<bool>,
+    /// Its last report said that a disk may yet bring flows.
+    told_doubt: bool,
     report_at: Option<Nanos>,
     /// A client wants the next report, so it is worth looking at every flow for a holdup.
     pub polled: bool,
+    samples: Option<Box<Samples>>,
     fetch_at: Option<Nanos>,
     /// It has asked for flows again, and does not have them all yet.
     fetching: bool,
@@ -144,9 +157,10 @@ impl Member {
         Self {
             id,
             ticket,
-            copy_of: None,
+            derived_from: None,
             loan: None,
             is_relieved: false,
+            is_unlisted: false,
             may_have_forgotten_flows: false,
             remembrance: Remembrance::default(),
             excuse: None,
@@ -167,6 +181,7 @@ impl Member {
             declared: Sparse::default(),
             met: Sparse::default(),
             content: Content::default(),
+            copies: CopyStates::default(),
             sources: Sources::new(ticket),
             room: Room::default(),
             rerouted: None,
@@ -174,6 +189,7 @@ impl Member {
             read: None,
             proofs: None,
             terms: None,
+            missing_terms: None,
             logged_terms: Sparse::default(),
             serial: 0,
             brief_serial: 0,
@@ -182,8 +198,10 @@ impl Member {
             reported: None,
             reported_sum: None,
             told_reading: None,
+            told_doubt: false,
             report_at: None,
             polled: false,
+            samples: None,
             fetch_at: None,
             fetching: false,
             is_stranded: false,
@@ -215,7 +233,8 @@ impl Member {
             self.room.saved,
             saved().map(|(_, meta)| meta.length).sum::<u64>()
         );
-        1 + self.incoming.len() + self.sources.audit()
+        let copies = self.copies.audit(|flow| self.copy_of(flow));
+        1 + self.incoming.len() + copies + self.sources.audit()
     }
 
     pub fn failure(&self) -> Option<&Error> {
@@ -258,6 +277,9 @@ impl Member {
 
     /// The same. With `has_reserved`, it lacks room only for bytes that were not declared.
     fn lack_room(&mut self, cx: &Context, all: &Resources, error: Error, has_reserved: bool) {
+        if self.begin_to_wait(cx) {
+            return;
+        }
         let (doubt, reserves) = (self.doubt(cx), has_reserved.then_some(&self.room.reserves));
         let fits_alone = |bytes| all.ledger.check_size(cx, Some(&self.tenant), bytes).is_ok();
         match &mut self.batches {
@@ -321,8 +343,10 @@ impl Member {
             self.report_at = Some(cx.now());
         }
         self.forget_borrowers(cx);
+        self.seek_if_due(cx);
         self.retry_if_due(cx, all);
         self.repair_batches(cx, all, net);
+        self.ask_for_terms(cx);
         if self.review_deadline().is_some_and(|at| at <= cx.now()) {
             self.settle(cx, all, net);
         }
@@ -333,6 +357,7 @@ impl Member {
             self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
             net.ask(self.ticket, Question::Check);
         }
+        self.ask_for_sample(cx.now(), net);
         let rejoin = self.tie.ask_at().is_some_and(|at| at <= cx.now());
         if rejoin {
             self.tie
@@ -351,10 +376,13 @@ impl Member {
             self.fetch_at,
             self.batches.as_ref().and_then(|it| it.repair_at),
             self.sources.deadline(),
-            self.content.deadline(),
+            self.copies.deadline(),
             self.proofs_deadline(),
+            self.missing_terms.as_ref().map(|it| it.deadline()),
             self.review_deadline(),
+            self.search_deadline(),
             self.room.deadline(),
+            self.samples.as_ref().and_then(|it| it.deadline()),
             self.tie.ask_at(),
             check_at,
         ];
@@ -365,7 +393,7 @@ impl Member {
         !self.lacks_flows() && !self.sources.is_busy()
     }
 
-    /// Frees everything that the coflow has on this host.
+    /// Frees everything that the coflow has on this host, but for its flows.
     pub fn leave(mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         net.close(self.ticket);
         self.sources.close_all(cx, (net, &mut all.tokens));
@@ -375,7 +403,7 @@ impl Member {
         all.stored.remove(&self.ticket);
         all.damaged.remove(&self.ticket);
         all.rejoining.remove(&self.ticket);
-        cx.output(Output::Discard(self.ticket));
+
         cx.erase(Key::Member(self.ticket));
         if self.admission.is_stored() {
             cx.erase(Key::Admitted(self.ticket));

@@ -25,11 +25,13 @@ impl Member {
         share: Share,
     ) {
         match brief.role {
-            Some(Role::Copy(coflow) | Role::Loan(coflow)) => self.copy_of = Some(Box::new(coflow)),
+            Some(Role::Copy(coflow) | Role::Loan(coflow)) => {
+                self.derived_from = Some(Box::new(coflow))
+            }
             Some(Role::Relieved) => self.is_relieved = true,
             None => {}
         }
-        self.remembrance.was_open = brief.was_open;
+        self.remembrance.was_disowned = false;
         let has_gone_back = brief.has_gone_back == Some(true);
         if has_gone_back {
             brief.decision = self.note_gone_back(cx, all, &share);
@@ -39,6 +41,7 @@ impl Member {
         if fresh {
             let lease = Lease::new(cx, &brief);
             self.tenant = all.ledger.name(&brief.tenant);
+            (all.tenants.entry(brief.profile.tenant)).or_insert_with(|| self.tenant.clone());
             self.batches = brief.fates.is_some().then(Box::default);
             self.sources.are_independent = brief.fates.is_some();
             self.sources.rank = cx.first_rank(&brief.profile);
@@ -48,6 +51,9 @@ impl Member {
             self.label = brief.label.into();
             self.lease = lease;
         }
+        if let Some(leaves_margin) = brief.awaits_room {
+            self.room.wait.get_or_insert_default().leaves_margin = leaves_margin;
+        }
         self.lease.keeps_flows = brief.kept;
         self.lease.is_undecided = brief.is_undecided == Some(true);
         let old = std::mem::replace(&mut self.tie, Tie::Led(brief.ballot)).term();
@@ -56,7 +62,10 @@ impl Member {
             Some(brief.ballot.host),
             Watch::Loose,
         );
-        self.excuse = None;
+        (self.excuse, self.is_unlisted) = (None, false);
+        self.rerouted
+            .iter_mut()
+            .for_each(|it| it.was_cleared = false);
         self.vouchings.clear();
         self.seek_again();
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
@@ -105,7 +114,8 @@ impl Member {
             } else {
                 self.takes_no_more(cx)
             };
-        self.take_on(cx, all, net, share, undecided.then_some(again));
+        let sends = undecided && !has_gone_back;
+        self.take_on(cx, all, net, share, sends.then_some(again));
         if has_gone_back {
             self.hold_verdicts_flows(cx, all, net);
         }
@@ -178,11 +188,13 @@ impl Member {
         match order {
             Order::Add(share) => {
                 // An independent coflow's excuse is only for the batches that it has handed on.
-                (self.excuse).take_if(|_| self.copy_of.is_none() && self.batches.is_none());
+                (self.excuse).take_if(|_| self.derived_from.is_none() && self.batches.is_none());
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
                 let admitted = match self.takes_no_more(cx) {
                     true => Err(draining(cx)),
-                    false => all.ledger.admit(cx, &self.tenant, Some(had), demand),
+                    false => all
+                        .ledger
+                        .admit(cx, &self.tenant, Some(had), self.refusable(demand)),
                 };
                 match admitted {
                     Ok(()) => {
@@ -193,7 +205,7 @@ impl Member {
                         self.take_on(cx, all, net, share, (!self.is_decided()).then_some(again));
                         self.settle(cx, all, net);
                         self.fetch_unsaved(cx, doubted);
-                        if self.copy_of.is_some() {
+                        if self.derived_from.is_some() {
                             // Its flows may have come first, and it has no check of sources to report.
                             self.report_sum(cx);
                         }
@@ -276,7 +288,7 @@ impl Member {
             if self.has(&part) {
                 continue;
             }
-            self.reserve(all, net, &part);
+            self.reserve(cx, all, net, &part);
             if let Some(batches) = &mut self.batches {
                 batches.take_on(&part, part.footprint(self.room.charge.weights));
             }
@@ -350,7 +362,7 @@ impl Member {
                 net.close_and_count(self.ticket);
                 self.sources.close_all(cx, (net, &mut all.tokens));
             }
-            if self.copy_of.is_some() {
+            if self.derived_from.is_some() {
                 self.content.revised = decision.revised;
             } else if self.content.has_fed || !self.content.first_hand {
                 // Its lot may have copies, which are now compared with it.
@@ -383,8 +395,8 @@ impl Member {
             self.take_proofs(read);
         }
         self.settle_former_copies(cx, net);
-        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
-        for flow in Vec::from_iter(aside.copied().chain(all.readers.flows(self.ticket))) {
+        let aside = self.copies.asides().map(|it| it.0);
+        for flow in Vec::from_iter(aside.chain(all.readers.flows(self.ticket))) {
             self.try_spares(cx, all, net, flow);
         }
         self.settle(cx, all, net);

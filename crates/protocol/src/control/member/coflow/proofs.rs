@@ -74,8 +74,8 @@ impl Member {
         let sum = self.incoming.iter().try_fold(Digest::default(), add);
         proofs.are_sound = sum.is_some() && sum.map(ContentSum::Digests) == self.content.recorded;
         let has_more = (proofs.read.len(), proofs.are_sound) != before;
-        if let Some(doubts) = self.content.doubts.as_mut().filter(|_| has_more) {
-            doubts.due.extend(&doubts.unproven);
+        if has_more {
+            self.copies.make_due(Vec::from_iter(self.copies.unproven()));
         }
     }
 

@@ -48,16 +48,18 @@ impl Member {
     }
 
     pub(super) fn add_readings(&mut self, recorded: Vec<Reading>) {
+        let asked = self.read.iter().flat_map(|it| &it.asked);
+        let asked = BTreeSet::from_iter(asked.flat_map(|it| &it.flows).map(|it| it.0));
         for (flow, term) in recorded {
-            self.read
-                .get_or_insert_default()
-                .terms
-                .insert(flow, (term, true));
-            if self
+            let read = self.read.get_or_insert_default();
+            read.terms.insert(flow, (term, true));
+            // Its readers must not wait for another call, which a record that has gone back would refuse.
+            let is_awaited = read.waiting.remove(&flow) || asked.contains(&flow);
+            if let Some(copy) = self
                 .copy_of(flow)
-                .is_some_and(|it| !self.fits_reading(flow, it))
+                .filter(|&it| is_awaited || !self.fits_reading(flow, it))
             {
-                self.content.doubts().question(flow);
+                self.copies.question(flow, copy);
             }
         }
     }
@@ -88,7 +90,7 @@ impl Member {
 
     /// Whether it is a receiver of an ordinary coflow that has no verdict.
     pub fn goes_by_readings(&self) -> bool {
-        self.batches.is_none() && self.copy_of.is_none() && !self.is_decided()
+        self.batches.is_none() && self.derived_from.is_none() && !self.is_decided()
     }
 
     /// Such a receiver takes a loan for a reader.
@@ -205,8 +207,9 @@ impl Member {
                     next_at += cx.link().patience() / 10;
                     self.tie.seek(next_at);
                 }
-                let waiting = &mut self.read.get_or_insert_default().waiting;
-                waiting.extend(asked.flows.iter().map(|it| it.0));
+                let flows = asked.flows.iter().map(|it| it.0);
+                let unrecorded = Vec::from_iter(flows.filter(|&it| !self.may_be_read(it)));
+                self.read.get_or_insert_default().waiting.extend(unrecorded);
             }
         }
         if self

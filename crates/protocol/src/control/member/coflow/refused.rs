@@ -13,7 +13,9 @@ impl Member {
     pub fn may_have_saved(&self) -> bool {
         let has_older_bytes = !self.content.first_hand && self.room.charge.written > 0;
         let is_receiver = self.admission.is_stored() && !self.incoming.is_empty();
-        self.saved > 0 || has_older_bytes || is_receiver
+        // A reroute may have taken all its flows, whose last copies it may still have.
+        let has_set_aside = self.copies.shelved().next().is_some();
+        self.saved > 0 || has_older_bytes || is_receiver || has_set_aside
     }
 
     /// Stops a draft that cannot be admitted any more, and gives back all room that holds no bytes.

@@ -146,7 +146,9 @@ impl Member {
     }
 
     pub(super) fn may_fetch(&self, flow: FlowId) -> bool {
-        self.failure().is_none() || (self.repairs(flow.batch) && !self.is_revived(flow))
+        let is_of_use = !self.has_gone_back() || self.may_be_read(flow);
+        (self.failure().is_none() && is_of_use)
+            || (self.repairs(flow.batch) && !self.is_revived(flow))
     }
 
     fn fetch(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {
@@ -173,7 +175,7 @@ impl Member {
             batches.hurry(cx.now() + cx.link().patience() / 10);
         }
         // A copy that is being fed is told when to ask again, and each request lists all that it lacks.
-        if self.copy_of.is_some()
+        if self.derived_from.is_some()
             && self.fetching
             && self.given_up.is_none()
             && !self.needs_own_sum()
@@ -277,7 +279,7 @@ impl Member {
     /// Refuses the readers that wait for a sender. One whose copy is only being read again goes on waiting.
     pub(super) fn refuse_unheld(&mut self, cx: &mut Context, all: &mut Resources, error: &Error) {
         for flow in self.awaited(cx, all) {
-            if self.copy_of(flow).is_none() || self.content.is_unproven(flow) {
+            if self.copy_of(flow).is_none() || self.copies.is_unproven(flow) {
                 self.refuse(cx, all, flow, error);
             }
         }

@@ -7,7 +7,8 @@
 use super::Member;
 use super::repair::refetch_interval;
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::{Aside, differs};
+use crate::control::member::content::differs;
+use crate::control::member::copy_states::Aside;
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::io::{FlowCopy, Output};
@@ -42,11 +43,11 @@ impl Member {
                 let copy = before.whole().expect("it was just seen");
                 let unproven = matches!(copy.meta.stamp, Stamp::Doubted(_));
                 let aside = Aside::new(copy, unproven, Some(latest.key.copy()));
-                self.content.doubts().aside.insert(flow, aside);
+                self.copies.set_aside(flow, aside);
             }
             for other in copies {
                 match other.whole() {
-                    Some(copy) => self.shelve(flow, Aside::new(copy, false, None)),
+                    Some(copy) => self.copies.shelve(flow, Aside::new(copy, false, None)),
                     None => cx.output(Output::DiscardFlow(other.key)),
                 }
             }
@@ -57,26 +58,31 @@ impl Member {
     pub fn on_damage(&mut self, cx: &mut Context, key: FlowKey) {
         let flow = key.with_copy(0).flow;
         if let Some(copy) = self.copy_of(flow).filter(|copy| copy.number == key.copy()) {
-            self.content.doubts().unjudged.insert(flow);
+            self.copies.withhold(flow, copy);
             self.reread(cx, flow, copy);
             if self.withholds_sum() {
                 self.report_at = Some(cx.now());
             }
         } else if self.copy_of(flow).is_none() {
-            self.content.doubts().tainted.insert(key);
+            self.copies.taint(flow, key.copy());
         }
     }
 
     pub(super) fn reread(&mut self, cx: &mut Context, flow: FlowId, copy: FlowCopy) {
-        let key = self.key_of(flow).with_copy(copy.number);
-        if self.content.doubts().rereading.insert(key) {
-            cx.output(Output::Reread(key));
-        }
+        self.read_or_refuse(cx, flow, copy, None);
     }
 
-    pub(super) fn is_being_read(&self, flow: FlowId, copy: FlowCopy) -> bool {
-        let key = self.key_of(flow).with_copy(copy.number);
-        (self.content.doubts.as_ref()).is_some_and(|it| it.rereading.contains(&key))
+    /// With a `refusal` no replacement can be had, so readers get that unless the copy can be read by now.
+    pub(super) fn read_or_refuse(
+        &mut self,
+        cx: &mut Context,
+        flow: FlowId,
+        copy: FlowCopy,
+        refusal: Option<Error>,
+    ) {
+        if self.copies.begin_read(flow, copy, refusal) {
+            cx.output(Output::Reread(self.key_of(flow).with_copy(copy.number)));
+        }
     }
 
     pub fn on_reread(
@@ -88,23 +94,22 @@ impl Member {
         sums: Option<Checksums>,
     ) {
         let held_up = self.withholds_sum();
-        self.content.doubts().rereading.remove(&key);
-        let has_ended =
-            self.told_reading == Some(true) && self.content.doubts().rereading.is_empty();
+        let flow = key.with_copy(0).flow;
+        let refusal = self.copies.end_read(flow, key.copy());
+        let has_ended = self.told_reading == Some(true) && !self.copies.any_being_read();
         if has_ended || (held_up && !self.withholds_sum() && !self.lacks_flows()) {
             self.report_at = Some(cx.now());
         }
-        let refusal = self.content.doubts().refusals.remove(&key);
-        let flow = key.with_copy(0).flow;
+
         self.note_reading(cx, key, sums);
         if !self.incoming.contains_key(&flow) {
             all.supplies.on_settled(key.with_copy(0));
         }
-        let (saved, aside) = (self.copy_of(flow), self.content.aside(flow));
+        let (saved, aside) = (self.copy_of(flow), self.copies.aside(flow));
         match (saved, aside, sums) {
             (Some(copy), _, Some(_)) if copy.number == key.copy() => {
                 self.count(flow, Some(FlowCopy { sums, ..copy }));
-                self.content.doubts().question(flow);
+                self.copies.question(flow, copy);
                 if copy.digest().is_none() && self.content_sum().is_some() {
                     self.report_at = Some(cx.now());
                 }
@@ -114,14 +119,11 @@ impl Member {
                 self.note_reading(cx, key, None);
                 self.try_spares(cx, all, net, flow);
             }
-            (None, Some(mut aside), Some(_)) if aside.copy.number == key.copy() => {
-                aside.copy.sums = sums;
+            (None, Some(aside), Some(_)) if aside.copy.number == key.copy() => {
                 self.put_back(cx, all, net, flow, aside);
             }
-            (Some(_), Some(mut aside), Some(_)) if aside.copy.number == key.copy() => {
-                aside.copy.sums = sums;
-                self.content.doubts().aside.insert(flow, aside);
-                self.content.doubts().question(flow);
+            (Some(copy), Some(aside), Some(_)) if aside.copy.number == key.copy() => {
+                self.copies.question(flow, copy);
             }
             (None, Some(aside), None) if aside.copy.number == key.copy() => {
                 if self.try_next(cx, flow, &refusal) {
@@ -145,10 +147,10 @@ impl Member {
     /// In a failed coflow nothing more arrives, so a flow's readers are refused once no copy of it
     /// counts or is being read.
     pub(super) fn refuse_if_failed(&mut self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
-        let is_being_read = |aside: Aside| self.is_being_read(flow, aside.copy);
+        let is_being_read = |aside: Aside| self.copies.is_being_read(flow, aside.copy);
         if let Some(error) = self.failure()
             && self.copy_of(flow).is_none()
-            && !self.content.aside(flow).is_some_and(is_being_read)
+            && !self.copies.aside(flow).is_some_and(is_being_read)
             && (all.readers.wait_for(self.key_of(flow)) || self.is_borrowed(cx, flow))
         {
             match &self.batches {
@@ -180,7 +182,7 @@ impl Member {
         if self.incoming.get(&flow) != Some(&None) {
             return;
         }
-        match self.content.aside(flow) {
+        match self.copies.aside(flow) {
             Some(aside) if aside.superseded && self.is_decided() => {
                 let unproven = self.is_complete();
                 self.put_back(cx, all, net, flow, Aside { unproven, ..aside })
@@ -201,14 +203,13 @@ impl Member {
         flow: FlowId,
         superseded: bool,
     ) {
-        if self.content.aside(flow).is_some() {
+        if self.copies.aside(flow).is_some() {
             // It is a replacement that has yet to be judged.
             self.give_way(cx, all, net, flow);
         } else if let Some(copy) = self.count(flow, None) {
             let next = Some(self.redirect(cx, net, flow, copy));
-            let doubts = self.content.doubts();
-            let aside = Aside::new(copy, doubts.forget(flow), next);
-            doubts.aside.insert(
+            let aside = Aside::new(copy, self.copies.is_unproven(flow), next);
+            self.copies.set_aside(
                 flow,
                 Aside {
                     superseded,
@@ -216,14 +217,12 @@ impl Member {
                 },
             );
             if !superseded {
-                doubts
-                    .retry
-                    .get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
+                self.copies.retry_after(cx.now(), FIRST_RETRY);
             }
             self.recharge(cx, all, net);
         }
         // A lost segment takes many flows with it, and one request serves them all.
-        let more_to_come = !self.content.doubts().rereading.is_empty();
+        let more_to_come = self.copies.any_being_read();
         let at = cx.now() + if more_to_come { FIRST_RETRY } else { 0 };
         self.fetch_at = Some(self.fetch_at.map_or(at, |before| before.min(at)));
         self.report_at = Some(self.report_at.map_or(at, |before| before.min(at)));
@@ -248,10 +247,7 @@ impl Member {
             cx.output(Output::DiscardFlow(key.with_copy(next)));
         }
         self.count(flow, Some(copy));
-        let doubts = self.content.doubts();
-        doubts.aside.remove(&flow);
-        doubts.unproven.extend(unproven.then_some(flow));
-        doubts.question(flow);
+        self.copies.put_back(flow, copy, unproven);
         self.recharge(cx, all, net);
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now()), false);
@@ -260,12 +256,11 @@ impl Member {
 
     /// Tries again to read a flow's copy that was set aside. Returns whether there is one to try.
     pub(super) fn retry_aside(&mut self, cx: &mut Context, flow: FlowId) -> bool {
-        let Some(aside) = self.content.aside(flow).filter(|it| !it.superseded) else {
+        let Some(aside) = self.copies.aside(flow).filter(|it| !it.superseded) else {
             return false;
         };
         self.reread(cx, flow, aside.copy);
-        let retry = &mut self.content.doubts().retry;
-        retry.get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
+        self.copies.retry_after(cx.now(), FIRST_RETRY);
         true
     }
 
@@ -273,23 +268,20 @@ impl Member {
     /// with those that a disk has kept from it, once that is back or if the host is to leave.
     pub(super) fn retry_if_due(&mut self, cx: &mut Context, all: &Resources) {
         let awaited = !self.is_decided() || all.readers.any_of(self.ticket);
-        let Some(doubts) = &mut self.content.doubts else {
+        let due = self.copies.take_due_retry(cx.now());
+        let Some(pause) = due.filter(|_| awaited || self.copies.doubted().next().is_some()) else {
             return;
         };
-        let due = doubts.retry.take_if(|retry| retry.0 <= cx.now());
-        let Some((_, pause)) = due.filter(|_| awaited || doubts.doubted().next().is_some()) else {
-            return;
-        };
-        let pause = refetch_interval(cx).min(2 * pause);
-        doubts.retry = Some((cx.now() + pause, pause));
+        self.copies
+            .retry_after(cx.now(), refetch_interval(cx).min(2 * pause));
         let is_worth_it = cx.is_moving || cx.disk_in_doubt(self.ticket).is_none();
         // Nothing else reads a former copy.
         let doubted = Vec::from_iter(
-            doubts
+            self.copies
                 .doubted()
                 .filter(|it| is_worth_it || !self.incoming.contains_key(&it.0)),
         );
-        for flow in Vec::from_iter(doubts.aside.keys().copied().filter(|_| awaited)) {
+        for flow in Vec::from_iter(self.copies.asides().map(|it| it.0).filter(|_| awaited)) {
             self.retry_aside(cx, flow);
         }
         for (flow, copy) in doubted {
@@ -300,7 +292,7 @@ impl Member {
     /// Deletes the copy that `new` was fetched to replace, if any, unless that could be the right
     /// one of the two. Returns false if `new` is the wrong one.
     pub(super) fn take_place(&mut self, cx: &mut Context, flow: FlowId, new: FlowCopy) -> bool {
-        let Some(aside) = self.content.aside(flow) else {
+        let Some(aside) = self.copies.aside(flow) else {
             return true;
         };
         let (old, differs) = (aside.copy, differs(aside.copy, new));
@@ -308,7 +300,7 @@ impl Member {
             || (!new.meta.stamp.is_first() && self.may_supersede(flow, old, new.sender));
         let may_differ = match self.is_complete() {
             true => {
-                aside.unproven || new.meta.stamp.is_vouched_for() || self.content.is_unproven(flow)
+                aside.unproven || new.meta.stamp.is_vouched_for() || self.copies.is_unproven(flow)
             }
             false => stands_in,
         };
@@ -318,11 +310,11 @@ impl Member {
         let is_same = !differs && old.digest().is_some();
         let original = new.original || (is_same && old.original);
         self.count(flow, Some(FlowCopy { original, ..new }));
-        self.content.doubts().aside.remove(&flow);
-        if self.content.is_unproven(flow) {
-            self.shelve(flow, aside);
+
+        if self.copies.is_unproven(flow) {
+            self.copies.shelve(flow, aside);
         } else {
-            cx.output(Output::DiscardFlow(self.key_of(flow).with_copy(old.number)));
+            self.discard(cx, flow, old);
         }
         true
     }
@@ -345,8 +337,8 @@ impl Member {
         } else if !self.is_decided() && !self.is_saved_batch(flow.batch) {
             self.blame(flow.batch, source_changed(flow, sender));
         } else {
-            if self.is_complete() {
-                self.denials.get_or_insert_default().spurned.insert(flow);
+            if let Some(sender) = sender.filter(|_| self.is_complete()) {
+                self.spurn(flow, sender);
             }
             // The sender checks again only if it has had the acknowledgement by then.
             self.fetch_at = Some(cx.now() + FIRST_RETRY);
@@ -366,8 +358,7 @@ impl Member {
             true => _ = self.redirect(cx, net, flow, copy),
             false => net.forget(key),
         }
-        cx.output(Output::DiscardFlow(key));
-        self.content.doubts().forget(flow);
+        self.discard(cx, flow, copy);
         self.recharge(cx, all, net);
         if self.is_decided() {
             self.call_up(cx, flow);
@@ -375,16 +366,11 @@ impl Member {
         Some(copy)
     }
 
-    /// No replacement can be had, so readers get `error`, unless the copy can be read by now.
-    pub(super) fn try_once_more(
-        &mut self,
-        cx: &mut Context,
-        flow: FlowId,
-        copy: FlowCopy,
-        error: Error,
-    ) {
-        let key = self.key_of(flow).with_copy(copy.number);
-        self.content.doubts().refusals.insert(key, error);
-        self.reread(cx, flow, copy);
+    /// Deletes a copy that does not count.
+    pub(super) fn discard(&mut self, cx: &mut Context, flow: FlowId, copy: FlowCopy) {
+        self.copies.forget(flow, copy.number);
+        cx.output(Output::DiscardFlow(
+            self.key_of(flow).with_copy(copy.number),
+        ));
     }
 }

@@ -4,6 +4,9 @@
 //! choose at most one. So **a holder stores the verdict that it has heard, and goes by that when the record has none.**
 //! Without one it serves what the record shows that readers have had, since any verdict counted those bytes.
 //! Any other copy may have been replaced, and its readers get `conflict`.
+//!
+//! The record may also name places that have had a flow and given it up, or closed the coflow at a failure. So **under
+//! it a flow moves only at the request of a holder that knows which bytes to expect.**
 
 use std::collections::BTreeSet;
 
@@ -34,8 +37,8 @@ pub struct Completion {
 
 #[derive(Default)]
 pub struct Remembrance {
-    /// The coflow was submitted open, so a record may lack its batches.
-    pub was_open: bool,
+    /// Since its last share, the keepers have said that they have no record.
+    pub was_disowned: bool,
     is_stored: bool,
     /// What an earlier boot stored, until this one has a verdict.
     found: Option<Box<Completion>>,
@@ -54,12 +57,10 @@ impl Member {
         (self.remembrance.found, self.remembrance.is_stored) = (Some(completion.into()), true);
     }
 
-    /// Call it when the coflow is known to be complete. A record that has the admission has all of a plain coflow.
+    /// Call it when the coflow is known to be complete.
     pub(super) fn store_completion(&mut self, cx: &mut Context) {
         self.remembrance.found = None;
-        let may_be_forgotten =
-            self.remembrance.was_open || self.copy_of.is_some() || self.rerouted.is_some();
-        if !may_be_forgotten || self.is_loan() || self.remembrance.is_stored {
+        if self.is_loan() || self.remembrance.is_stored {
             return;
         }
         let sum = match self.content.recorded {
@@ -96,7 +97,7 @@ impl Member {
         share: &Share,
     ) -> Option<Decision> {
         let mut named = BTreeSet::new();
-        for part in share.parts.iter().filter(|_| self.copy_of.is_none()) {
+        for part in share.parts.iter().filter(|_| self.derived_from.is_none()) {
             let (batch, leaving) = (part.batch, part.change.iter().flat_map(|it| &it.leaving));
             for index in leaving.flat_map(|it| it.0.indexes()) {
                 named.remove(&FlowId { batch, index });
@@ -144,35 +145,54 @@ impl Member {
         }
     }
 
-    /// Whether the record that has gone back would leave a reader of this flow waiting here, or send it astray.
+    fn is_unclaimed(&self) -> bool {
+        self.remembrance.was_disowned && self.tie.is_seeking()
+    }
+
+    fn lacks_record(&self) -> bool {
+        self.is_unclaimed() || self.has_gone_back()
+    }
+
+    pub fn has_gone_back(&self) -> bool {
+        self.remembrance.gone_back.is_some()
+    }
+
+    /// Whether a record that is gone or has gone back would leave a reader of this flow waiting here, or send it astray.
     pub fn turns_away(&self, flow: FlowId) -> bool {
-        let Some(GoneBack { named, unnamed }) = self.remembrance.gone_back.as_deref() else {
+        if !self.lacks_record() {
             return false;
-        };
-        let (is_named, is_due) = (named.contains(&flow), self.incoming.contains_key(&flow));
+        }
         let is_saved = self.copy_of(flow).is_some();
-        let is_reading = (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty());
-        let may_be_proved = is_reading || self.review_deadline().is_some();
-        let is_hopeless = !is_saved || (self.content.is_unproven(flow) && !may_be_proved);
-        if self.is_complete() {
+
+        let may_be_proved = self.copies.any_being_read() || self.review_deadline().is_some();
+        let is_hopeless = !is_saved || (self.copies.is_unproven(flow) && !may_be_proved);
+        let is_due = self.incoming.contains_key(&flow);
+        let gone_back = (self.remembrance.gone_back.as_deref()).filter(|_| !self.is_unclaimed());
+        let Some(GoneBack { named, unnamed }) = gone_back else {
+            return is_hopeless || !self.may_be_read(flow);
+        };
+        let is_named = named.contains(&flow);
+        if self.is_relieved && !is_due {
+            // The record sends its readers here until a verdict.
+            true
+        } else if self.is_complete() {
             (is_named || is_due) && is_hopeless
         } else if is_named {
-            // No verdict would end the wait for a sender that cannot send it.
-            is_hopeless || self.awaits_stand_in(flow)
+            is_hopeless || self.awaits_stand_in(flow) || !self.may_be_read(flow)
         } else {
             (is_due || unnamed.contains(&flow)) && !(is_saved && self.may_be_read(flow))
         }
     }
 
     /// Runs once all has been judged that can be.
-    pub(super) fn turn_readers_away(&self, cx: &mut Context, all: &mut Resources) {
-        if self.remembrance.gone_back.is_none() {
+    pub fn turn_readers_away(&self, cx: &mut Context, all: &mut Resources) {
+        if !self.lacks_record() {
             return;
         }
         for flow in all.readers.flows(self.ticket) {
             if self.turns_away(flow) {
                 // Their next try is told why.
-                let message = format!("host {} has found that it cannot prove its copy", cx.host());
+                let message = format!("host {} has found that it cannot serve the flow", cx.host());
                 let error = Error::new(Code::Unavailable, message).retry_after(0);
                 all.readers.refuse(cx, self.key_of(flow), &error);
             }
@@ -183,6 +203,7 @@ impl Member {
     pub fn awaits_share_for(&self, flow: FlowId) -> bool {
         let mut runs = self.remembrance.found.iter().flat_map(|it| &it.flows);
         self.term().is_none()
+            && !self.is_unclaimed()
             && runs.any(|run| run.first.batch == flow.batch && run.flows().any(|it| it == flow))
     }
 }

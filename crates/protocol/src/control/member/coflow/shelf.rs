@@ -4,11 +4,10 @@
 //! *shelf* until one is proved. They take turns at being the one [set aside](super::replace) while
 //! the flow has no copy that can be read, and go once they are known to be another version.
 
-use std::mem::take;
-
 use super::Member;
 use crate::control::context::{Context, Flows};
-use crate::control::member::content::{Aside, LastRead, differs};
+use crate::control::member::content::differs;
+use crate::control::member::copy_states::{Aside, LastRead};
 use crate::control::member::resources::Resources;
 use crate::io::{FlowCopy, Output, StoredFlow};
 use crate::request::Error;
@@ -16,29 +15,23 @@ use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, Stamp};
 
 impl Member {
-    pub(super) fn shelve(&mut self, flow: FlowId, copy: Aside) {
-        let shelf = &mut self.content.doubts().shelf;
-        shelf.entry(flow).or_default().push(copy);
-    }
-
-    pub(super) fn shelf_of(&self, flow: FlowId) -> &[Aside] {
-        let copies = (self.content.doubts.as_ref()).and_then(|doubts| doubts.shelf.get(&flow));
-        copies.map_or(&[], Vec::as_slice)
-    }
-
-    /// Whether a host may leave with this copy on its shelf. A failed coflow never clears the shelf, and has
-    /// no verdict to say which version is right. So the copy must have the bytes of the one that counts, or be lost.
+    /// Whether a host may leave with this copy on its shelf. It must be lost, or have the bytes of the one that counts.
+    /// Only a complete coflow's verdict can show that another version is of no use.
     pub(super) fn is_spare(&self, flow: FlowId, other: &Aside) -> bool {
         let is_same = |it: FlowCopy| other.copy.digest().is_some() && !differs(other.copy, it);
-        let adds_nothing = |it| is_same(it) || other.last_read == LastRead::Damaged;
-        self.failure().is_some() && self.copy_of(flow).is_some_and(adds_nothing)
+        let is_proved = self.is_complete() && !self.copies.withholds(flow);
+        let is_lost = other.last_read == LastRead::Damaged && self.incoming.contains_key(&flow);
+        is_lost
+            || self
+                .copy_of(flow)
+                .is_some_and(|it| is_proved || is_same(it))
     }
 
     /// Reads the copies that could prove [spare](Self::is_spare) if they had their digests.
     pub(super) fn digest_shelf(&mut self, cx: &mut Context, flow: FlowId) {
-        if cx.is_moving && self.failure().is_some() {
-            let copies = self.shelf_of(flow).iter().map(|it| it.copy);
-            for copy in Vec::from_iter(copies.filter(|it| it.digest().is_none())) {
+        if cx.is_moving && self.incoming.contains_key(&flow) {
+            let copies = self.copies.shelf(flow).into_iter().map(|it| it.copy);
+            for copy in copies.filter(|it| it.digest().is_none()) {
                 self.reread(cx, flow, copy);
             }
         }
@@ -55,10 +48,15 @@ impl Member {
         let (flow, Some(copy)) = (found.key.with_copy(0).flow, found.whole()) else {
             return;
         };
-        self.shelve(flow, Aside::new(copy, false, None));
+        match &self.batches {
+            Some(batches) if batches.is_dropped(flow.batch) => return self.discard(cx, flow, copy),
+            // Like the rest of its batch, it stays until the release and counts for nothing.
+            Some(batches) if self.failure().is_some() && !batches.is_saved(flow.batch) => return,
+            _ => self.copies.shelve(flow, Aside::new(copy, false, None)),
+        }
         self.read_shelf_again();
         self.digest_shelf(cx, flow);
-        match self.content.aside(flow) {
+        match self.copies.aside(flow) {
             _ if self.incoming.get(&flow) != Some(&None) => {}
             Some(_) => _ = self.retry_aside(cx, flow),
             None => self.call_up(cx, flow),
@@ -75,8 +73,7 @@ impl Member {
         flow: FlowId,
         copy: FlowCopy,
     ) -> u8 {
-        let (shelf, aside) = (self.shelf_of(flow), self.content.aside(flow));
-        let is_free = |&n: &u8| shelf.iter().chain(&aside).all(|it| it.copy.number != n);
+        let is_free = |&n: &u8| self.copies.others(flow).all(|it| it.copy.number != n);
         let after = |step| copy.number.wrapping_add(step) % FlowKey::FIRST_SPARE;
         let next = (1..FlowKey::FIRST_SPARE).map(after).find(is_free);
         let key = self.key_of(flow).with_copy(next.unwrap_or(after(1)));
@@ -102,40 +99,30 @@ impl Member {
             return;
         };
         self.count(flow, None);
-        let unproven = self.content.doubts().forget(flow);
-        self.shelve(flow, Aside::new(copy, unproven, None));
+        let unproven = self.copies.is_unproven(flow);
+        self.copies.shelve(flow, Aside::new(copy, unproven, None));
         let next = Some(self.redirect(cx, net, flow, copy));
-        (self.content.doubts().aside.entry(flow)).and_modify(|aside| aside.next = next);
+        self.copies.amend_aside(flow, |aside| aside.next = next);
         self.recharge(cx, all, net);
     }
 
     /// Makes a copy on the shelf the one that is set aside, whose place on the shelf is the last.
-    pub(super) fn bring_forward(&mut self, flow: FlowId, number: u8) {
-        let mut shelf = self.shelf_of(flow).to_vec();
-        let Some(at) = shelf.iter().position(|it| it.copy.number == number) else {
-            return;
-        };
-        let (Aside { copy, unproven, .. }, old) = (shelf.remove(at), self.content.aside(flow));
+    fn bring_forward(&mut self, flow: FlowId, Aside { copy, unproven, .. }: Aside) {
         let is_doubted = matches!(copy.meta.stamp, Stamp::Doubted(_));
         let unproven =
             unproven || is_doubted || (self.is_complete() && self.is_suspect(flow, copy));
         let mut aside = Aside::new(copy, unproven, None);
-        if let Some(old) = old {
+        if let Some(old) = self.copies.aside(flow) {
             aside.next = old.next;
-            shelf.push(old);
+            self.copies.shelve(flow, old);
         }
-        let doubts = self.content.doubts();
-        doubts.aside.insert(flow, aside);
-        match shelf.is_empty() {
-            true => doubts.shelf.remove(&flow),
-            false => doubts.shelf.insert(flow, shelf),
-        };
+        self.copies.set_aside(flow, aside);
     }
 
     /// Tries the first copy on the shelf of a flow that has no other.
     pub(super) fn call_up(&mut self, cx: &mut Context, flow: FlowId) {
-        if let (None, [first, ..]) = (self.content.aside(flow), self.shelf_of(flow)) {
-            self.bring_forward(flow, first.copy.number);
+        if let (None, &[first, ..]) = (self.copies.aside(flow), &self.copies.shelf(flow)[..]) {
+            self.bring_forward(flow, first);
             self.retry_aside(cx, flow);
         }
     }
@@ -147,21 +134,17 @@ impl Member {
         flow: FlowId,
         refusal: &Option<Error>,
     ) -> bool {
-        let shelf = self.shelf_of(flow).to_vec();
-        let Some(failed) = self.content.doubts().aside.get_mut(&flow) else {
+        let Some(Aside { turn, .. }) = self.copies.aside(flow) else {
             return false;
         };
-        let turn = take(&mut failed.turn);
+        self.copies.amend_aside(flow, |failed| failed.turn = 0);
+        let shelf = self.copies.shelf(flow);
         if usize::from(turn) >= shelf.len() {
             return false;
         }
-        let next = shelf[0].copy;
-        self.bring_forward(flow, next.number);
-        (self.content.doubts().aside.entry(flow)).and_modify(|aside| aside.turn = turn + 1);
-        match refusal {
-            Some(error) => self.try_once_more(cx, flow, next, error.clone()),
-            None => self.reread(cx, flow, next),
-        }
+        self.bring_forward(flow, shelf[0]);
+        self.copies.amend_aside(flow, |next| next.turn = turn + 1);
+        self.read_or_refuse(cx, flow, shelf[0].copy, refusal.clone());
         true
     }
 
@@ -173,13 +156,9 @@ impl Member {
         flow: FlowId,
         right: FlowCopy,
     ) {
-        let shelf = self.content.doubts().shelf.remove(&flow);
-        for other in shelf.into_iter().flatten() {
-            if differs(other.copy, right) {
-                let key = self.key_of(flow).with_copy(other.copy.number);
-                cx.output(Output::DiscardFlow(key));
-            } else {
-                self.shelve(flow, other);
+        for Aside { copy, .. } in self.copies.shelf(flow) {
+            if differs(copy, right) {
+                self.discard(cx, flow, copy);
             }
         }
     }
@@ -191,17 +170,10 @@ impl Member {
             None if cx.disk_in_doubt(self.ticket).is_some() => LastRead::Doubted,
             None => LastRead::Damaged,
         };
-        let (doubts, flow) = (self.content.doubts(), key.with_copy(0).flow);
-        let shelved = doubts.shelf.get_mut(&flow).into_iter().flatten();
-        for it in shelved
-            .chain(doubts.aside.get_mut(&flow))
-            .filter(|it| it.copy.number == key.copy())
-        {
-            (it.copy.sums, it.last_read) = (sums.or(it.copy.sums), last_read);
-        }
+        self.copies
+            .note_read(key.with_copy(0).flow, key.copy(), sums, last_read);
         if last_read == LastRead::Doubted {
-            let pause = cx.link().patience();
-            doubts.retry.get_or_insert((cx.now() + pause, pause));
+            self.copies.retry_after(cx.now(), cx.link().patience());
         }
     }
 }

@@ -5,15 +5,16 @@
 //! host knows a flow's term from a copy that it trusts, from its [proofs](super::proofs), or by finding
 //! which of its copies and those answers make its own sum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Member;
 
 use crate::control::context::Context;
 use crate::control::member::choice::choice_that_makes;
-use crate::control::member::content::{Aside, term};
+use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::message::ToSteward;
+use crate::control::record::holdings::unprovable;
 use crate::control::record::sums::ContentSum;
 use crate::io::FlowCopy;
 use crate::request::{Code, Error};
@@ -33,7 +34,10 @@ pub struct Terms {
     known: BTreeMap<FlowId, Digest>,
     /// The answer to the last request for each flow, and when it came.
     answers: BTreeMap<FlowId, (Answer, Nanos)>,
-
+    /// The flows that have not been looked for elsewhere since their answers came.
+    unsought: BTreeSet<FlowId>,
+    /// By unproven flow and host, the term of a former copy that it has offered.
+    rivals: BTreeMap<(FlowId, HostId), Digest>,
     /// The copies on the shelf have been read for their digests.
     has_read_shelf: bool,
     /// No review starts before then, and whether one is owed.
@@ -59,21 +63,17 @@ impl Member {
         // The log has the terms of each saved batch that may have had two.
         let has_one_version = self.is_saved_batch(flow.batch);
         let saved =
-            (self.copy_of(flow)).filter(|_| has_one_version || !self.content.is_unproven(flow));
+            (self.copy_of(flow)).filter(|_| has_one_version || !self.copies.is_unproven(flow));
         let aside = self
-            .content
+            .copies
             .aside(flow)
             .filter(|it| has_one_version || !it.unproven);
-        let shelf = self.shelf_of(flow).iter();
+        let shelf = self.copies.shelf(flow).into_iter();
         let shelf =
             shelf.filter(|it| has_one_version || (!it.unproven && !self.is_suspect(flow, it.copy)));
-        let others = aside.iter().chain(shelf).map(|it| it.copy);
+        let others = aside.into_iter().chain(shelf).map(|it| it.copy);
         let mut trusted = saved.into_iter().chain(others).filter(FlowCopy::fits_stamp);
         (known.copied().or_else(|| self.proof(flow))).or_else(|| term(flow, trusted.next()?))
-    }
-
-    pub(super) fn other_copies(&self, flow: FlowId) -> impl Iterator<Item = Aside> {
-        (self.content.aside(flow).into_iter()).chain(self.shelf_of(flow).iter().copied())
     }
 
     pub(super) fn answer(&self, flow: FlowId) -> Option<&Answer> {
@@ -83,15 +83,25 @@ impl Member {
     /// Whether some flow's term must come from this host's sum, which takes all the others.
     pub(super) fn needs_own_sum(&self) -> bool {
         let has_answers = self.terms.as_ref().is_some_and(|it| !it.answers.is_empty());
-        has_answers || (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty())
+        has_answers || self.copies.any_unproven()
     }
 
     /// A sender has vouched for this term of a flow that is saved. [`Member::settle`] must follow.
     pub(super) fn on_vouched(&mut self, flow: FlowId, term: Digest) {
-        if self.content.is_unproven(flow) {
+        if self.copies.is_unproven(flow) {
             self.terms.get_or_insert_default().known.insert(flow, term);
-            self.content.doubts().due.push(flow);
+            self.copies.make_due([flow]);
         }
+    }
+
+    /// Nobody vouches for that copy, but this host's sum may. [`Member::settle`] must follow.
+    pub(super) fn on_rival(&mut self, copy: (FlowId, HostId), term: Digest) {
+        self.terms.get_or_insert_default().rivals.insert(copy, term);
+    }
+
+    /// Whether that host's former copy has had its chance to make this one's sum.
+    pub(super) fn has_weighed(&self, copy: (FlowId, HostId)) -> bool {
+        self.terms.iter().any(|it| it.rivals.contains_key(&copy))
     }
 
     /// [`Member::settle`] must follow.
@@ -102,12 +112,13 @@ impl Member {
         flow: FlowId,
         answer: Answer,
     ) {
-        let is_open = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
+        let is_open = self.incoming.get(&flow) == Some(&None) || self.copies.is_unproven(flow);
         if self.repairs(flow.batch) && is_open {
             let terms = self.terms.get_or_insert_default();
             terms.answers.insert(flow, (answer, cx.now()));
         } else if self.is_complete() && is_open {
             let terms = self.terms.get_or_insert_default();
+            terms.unsought.extend(answer.is_ok().then_some(flow));
             terms.answers.insert(flow, (answer, cx.now()));
             self.refuse_if_hopeless(cx, all, flow, None);
         }
@@ -147,14 +158,12 @@ impl Member {
         (self.present_term(flow)).filter(|_| is_fixed && self.proved_term(flow).is_none())
     }
 
-    /// It does not answer while it reads a flow for its digest.
-    pub fn tell_guesses(
+    /// The terms that these flows seem to have. With false, it has begun to read others for their digests.
+    pub(super) fn guess_terms(
         &mut self,
         cx: &mut Context,
-        steward: HostId,
-        question: u64,
         flows: Vec<Run>,
-    ) {
+    ) -> (Vec<(FlowId, Digest)>, bool) {
         let (mut terms, mut is_ready) = (Vec::new(), self.term().is_some());
         for flow in flows.into_iter().flat_map(Run::flows) {
             if let Some(term) = self.proved_term(flow).or(self.present_term(flow)) {
@@ -164,7 +173,18 @@ impl Member {
                 is_ready = false;
             }
         }
-        if is_ready {
+        (terms, is_ready)
+    }
+
+    /// It does not answer while it reads a flow for its digest.
+    pub fn tell_guesses(
+        &mut self,
+        cx: &mut Context,
+        steward: HostId,
+        question: u64,
+        flows: Vec<Run>,
+    ) {
+        if let (terms, true) = self.guess_terms(cx, flows) {
             cx.tell_steward(
                 steward,
                 self.id,
@@ -184,7 +204,7 @@ impl Member {
             self.terms.get_or_insert_default().known.insert(flow, term);
             self.call_off_denial(flow);
             match self.copy_of(flow) {
-                Some(_) => self.content.doubts().due.push(flow),
+                Some(_) => self.copies.make_due([flow]),
                 None => self.fetch_at = Some(cx.now()),
             }
         }
@@ -193,8 +213,7 @@ impl Member {
 
     /// The unproven flows whose senders should be asked, for the sake of readers.
     pub(super) fn unasked(&self) -> impl Iterator<Item = FlowId> {
-        let doubts = self.content.doubts.iter().filter(|_| self.is_complete());
-        let unproven = doubts.flat_map(|doubts| doubts.unproven.iter().copied());
+        let unproven = self.copies.unproven().take_while(|_| self.is_complete());
         // A silent sender may return, and to ask it costs nothing.
         let is_silent = |it: &Answer| it.as_ref().is_err_and(|it| it.code == Code::HostLost);
         unproven.filter(move |&flow| self.answer(flow).is_none_or(is_silent))
@@ -216,8 +235,7 @@ impl Member {
         }
         terms.answers.retain(|_, it| !is_old(it));
         terms.has_read_shelf = false;
-        let aside = self.content.doubts.iter().flat_map(|it| it.aside.keys());
-        for other in Vec::from_iter(aside.copied()) {
+        for other in Vec::from_iter(self.copies.asides().map(|it| it.0)) {
             self.retry_aside(cx, other);
         }
     }
@@ -261,16 +279,16 @@ impl Member {
             Finding::Awaits => None,
             Finding::Fails(error) => Some(error),
         };
-        let unproven = self.content.doubts.iter().flat_map(|it| &it.unproven);
+
         let can_be_judged = |&flow: &FlowId| {
-            let is_being_read = |copy| self.is_being_read(flow, copy);
+            let is_being_read = |copy| self.copies.is_being_read(flow, copy);
             !self.copy_of(flow).is_none_or(is_being_read) && self.right_term(flow).is_some()
         };
-        let due = Vec::from_iter(unproven.copied().filter(can_be_judged));
+        let due = Vec::from_iter(self.copies.unproven().filter(can_be_judged));
         let terms = self.terms.get_or_insert_default();
         terms.is_review_due = !due.is_empty();
         terms.failure.clone_from(&failure);
-        self.content.doubts().due.extend(due);
+        self.copies.make_due(due);
         let mut answers = self.terms.iter().flat_map(|it| &it.answers);
         if answers.any(|(&flow, it)| self.copy_of(flow).is_none() && self.is_right(flow, &it.0)) {
             self.fetch_at = Some(cx.now());
@@ -278,6 +296,19 @@ impl Member {
         for flow in self.awaited(cx, all) {
             self.refuse_if_hopeless(cx, all, flow, failure.as_ref());
         }
+        self.seek_unsourced();
+    }
+
+    /// Looks for what a changed source cannot give, with no reader here too: a former copy or another holder may have a
+    /// lost flow, and its siblings may prove a saved one.
+    fn seek_unsourced(&mut self) {
+        let mut flows = std::mem::take(&mut self.terms.get_or_insert_default().unsought);
+        flows.retain(|&it| self.answer(it).is_some());
+        let is_due = |&it: &FlowId| self.has_spoilt_source(it) || self.copies.is_unproven(it);
+        for flow in Vec::from_iter(flows.extract_if(.., is_due)) {
+            self.seek(flow);
+        }
+        self.terms.get_or_insert_default().unsought = flows;
     }
 
     pub(super) fn is_right(&self, flow: FlowId, answer: &Answer) -> bool {
@@ -312,7 +343,7 @@ impl Member {
             }
         }
         let error_of = |flow| self.answer(flow)?.as_ref().err();
-        if (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty()) {
+        if self.copies.any_being_read() {
             Finding::Awaits
         } else if let Some(error) = lacking.into_iter().find_map(error_of) {
             Finding::Fails(error.clone())
@@ -325,13 +356,16 @@ impl Member {
         }
     }
 
-    /// Those of the flow's copies, and then the one that its sender has now.
+    /// Those of the flow's copies here and elsewhere, and then the one that its sender has now.
     fn possible_terms(&self, flow: FlowId) -> Vec<Digest> {
-        let others = self.other_copies(flow).map(|it| it.copy);
+        let others = self.copies.others(flow).map(|it| it.copy);
         let copies = self.copy_of(flow).into_iter().chain(others);
         let told = self.answer(flow).and_then(|it| it.as_ref().ok()).copied();
         let mut terms = Vec::new();
-        for term in copies.filter_map(|copy| term(flow, copy)).chain(told) {
+        let rivals = self.terms.iter().map(|it| &it.rivals);
+        let rivals = rivals.flat_map(|it| it.range((flow, 0)..=(flow, HostId::MAX)));
+        let held = copies.filter_map(|copy| term(flow, copy));
+        for term in held.chain(rivals.map(|it| *it.1)).chain(told) {
             if !terms.contains(&term) {
                 terms.push(term);
             }
@@ -342,7 +376,11 @@ impl Member {
     /// The flow's copies that have no digest, and have not failed a reading for one.
     fn unread_copies(&self, flow: FlowId) -> impl Iterator<Item = (FlowId, FlowCopy)> {
         let reads_shelf = self.terms.as_ref().is_some_and(|it| !it.has_read_shelf);
-        let shelf = self.shelf_of(flow).iter().filter(move |_| reads_shelf);
+        let shelf = self
+            .copies
+            .shelf(flow)
+            .into_iter()
+            .filter(move |_| reads_shelf);
         let copies = self
             .copy_of(flow)
             .into_iter()
@@ -374,7 +412,7 @@ impl Member {
             self.right_term(flow).is_some(),
         );
         let error = match (answer, failure) {
-            _ if is_saved && (is_known || !self.content.is_unproven(flow)) => return,
+            _ if is_saved && (is_known || !self.copies.is_unproven(flow)) => return,
             (Err(error), _) if !is_saved => error.clone(),
             _ if self.is_right(flow, answer) => return,
             _ if is_known => self.disproved(cx),
@@ -382,9 +420,13 @@ impl Member {
             (_, Some(error)) => error.clone(),
             (_, None) => return,
         };
+        let error = match error.code {
+            Code::DataLost if is_saved => unprovable(cx.host()),
+            _ => error,
+        };
 
-        match self.content.aside(flow).filter(|_| !is_saved) {
-            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
+        match self.copies.aside(flow).filter(|_| !is_saved) {
+            Some(aside) => self.read_or_refuse(cx, flow, aside.copy, Some(error)),
             None => self.deny(flow, error),
         }
     }
@@ -408,6 +450,17 @@ impl Member {
             Some(&Ok(told)) => (self.right_term(flow)).map_or(has_failed, |right| right != told),
             None => false,
         }
+    }
+
+    /// The saved flows that neither its own sum, nor their sources or their siblings, have been able to prove.
+    pub(super) fn unprovable_flows(&self) -> impl Iterator<Item = FlowId> {
+        let failure = self.terms.as_ref().and_then(|it| it.failure.as_ref());
+        let has_failed = failure.is_some_and(|it| it.code == Code::DataLost);
+        let unproven = self.copies.unproven().take_while(move |_| has_failed);
+        let is_unsought = |flow| self.terms.iter().any(|it| it.unsought.contains(&flow));
+        unproven.filter(move |&it| {
+            self.has_spoilt_source(it) && !is_unsought(it) && !self.is_being_sought(it)
+        })
     }
 
     pub(super) fn forget_answers(&mut self) {

@@ -15,7 +15,7 @@ impl Member {
         self.is_complete()
             && self.owes_sum()
             && self.incoming.get(&flow) == Some(&None)
-            && self.content.aside(flow).is_none()
+            && self.copies.aside(flow).is_none()
     }
 }
 

@@ -223,7 +223,7 @@ impl Source {
     }
 
     fn extents(&self) -> &[Extent] {
-        extents(&self.files)
+        self.files.extents()
     }
 
     /// For an opening that has been accepted. With `is_free`, it had no sum to be compared with.
@@ -262,7 +262,7 @@ impl Source {
         }
         let mut files = self.files.clone();
         let ends = self.ends.iter().filter(|_| may_grow);
-        for (extent, end) in extents_of(&mut files).into_iter().flatten().zip(ends) {
+        for (extent, end) in files.extents_mut().into_iter().flatten().zip(ends) {
             extent
                 .length
                 .get_or_insert(end.saturating_sub(extent.offset));
@@ -307,6 +307,16 @@ impl Source {
     pub fn bytes(&self) -> u64 {
         let lengths = self.opening.iter().flat_map(|it| &it.info.lengths);
         lengths.copied().fold(0, u64::saturating_add)
+    }
+
+    /// Adds its flows, if it is open, to the bytes that go to other hosts and to `own`.
+    pub fn add_lengths(&self, own: HostId, mut sums: [u64; 2]) -> [u64; 2] {
+        let lengths = self.opening.iter().flat_map(|it| &it.info.lengths);
+        for (&length, &to) in lengths.zip(&self.targets.hosts) {
+            let sum = &mut sums[usize::from(to == own)];
+            *sum = sum.saturating_add(length);
+        }
+        sums
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -503,23 +513,6 @@ impl Source {
             None => key.flow.index.wrapping_add(part as u32),
         };
         key
-    }
-}
-
-fn extents(source: &manifest::Source) -> &[Extent] {
-    match source.unwrapped() {
-        manifest::Source::Extents { extents, .. } => extents,
-        _ => &[],
-    }
-}
-
-fn extents_of(source: &mut manifest::Source) -> Option<&mut Vec<Extent>> {
-    match source {
-        manifest::Source::Extents { extents, .. } => Some(extents),
-        manifest::Source::AsUser { source, .. } | manifest::Source::Final { source } => {
-            extents_of(source)
-        }
-        _ => None,
     }
 }
 

@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
-use super::{Fingerprint, Source, extents_of};
+use super::{Fingerprint, Source};
 use crate::control::record::sums::SourceSum;
 use crate::control::shares::{Feed, Sends, Targets};
-use crate::manifest::{self, Extent};
+use crate::manifest::{self, Extent, Few};
 use crate::transport::bundle::MOST_FLOW_BYTES;
 use crate::{Digest, FlowId, FlowKey};
 
@@ -24,21 +24,10 @@ pub struct Sheaf {
     pub(super) terms: Vec<Option<Digest>>,
 }
 
-/// The one extent of a source that may join a sheaf.
-fn plain_extent(feed: &Feed) -> Option<&Extent> {
-    let manifest::Source::Extents { extents, crc32c } = feed.source.unwrapped() else {
-        return None;
-    };
-    let [extent] = &extents[..] else { return None };
-    let fits = (feed.bytes.unwrap_or(0)..=MOST_FLOW_BYTES).contains(&extent.length?);
-    let are_files = feed.source.is_final() || !feed.source.is_self_bound();
-    (fits && are_files && crc32c.is_none() && !feed.late).then_some(extent)
-}
-
-/// What the flows of a sheaf have in common: who named them, whether they are final, and their file.
-fn kind(source: &manifest::Source) -> (Option<u32>, bool, Option<&str>) {
-    let path = super::extents(source).first().map(|it| &*it.path);
-    (source.user(), source.is_final(), path)
+fn may_join(feed: &Feed) -> bool {
+    let length = feed.source.lone_extent().and_then(|it| it.length);
+    let fits = |length| (feed.bytes.unwrap_or(0)..=MOST_FLOW_BYTES).contains(&length);
+    length.is_some_and(fits) && !feed.late
 }
 
 impl Source {
@@ -47,21 +36,20 @@ impl Source {
     pub fn gather(sends: &mut [Sends], key: impl Fn(u32) -> FlowKey) -> Vec<Self> {
         let mut plain = Vec::new();
         for Sends { targets, feeds } in sends.iter_mut().filter(|it| it.targets.hosts.len() == 1) {
-            let taken = feeds.extract_if(.., |feed| plain_extent(feed).is_some());
+            let taken = feeds.extract_if(.., |feed| may_join(feed));
             let targets = &*targets;
             plain.extend(taken.map(|feed| (feed, targets)));
         }
         plain.sort_by_key(|it| it.0.first);
         let (mut plain, mut sources) = (plain.into_iter().peekable(), Vec::new());
         while let Some((mut whole, targets)) = plain.next() {
-            let (mut targets, mut indexes) = (targets.clone(), vec![whole.first]);
+            let (mut targets, mut indexes, mut extents) =
+                (targets.clone(), vec![whole.first], Vec::new());
             while indexes.len() < MOST_FLOWS
                 && let Some((mut feed, more)) =
-                    plain.next_if(|it| kind(&it.0.source) == kind(&whole.source))
+                    plain.next_if(|it| it.0.source.is_like(&whole.source))
             {
-                let lists = extents_of(&mut whole.source).zip(extents_of(&mut feed.source));
-                let (extents, own) = lists.expect("both are plain");
-                extents.append(own);
+                extents.extend(feed.source.extents_mut().and_then(Few::pop));
                 let Targets { hosts, loads } = Arc::make_mut(&mut targets);
                 if loads.len() == hosts.len() {
                     loads.extend(&more.loads);
@@ -69,6 +57,7 @@ impl Source {
                 hosts.extend(&more.hosts);
                 indexes.push(feed.first);
             }
+            (whole.source.extents_mut().expect("it is an extent")).extend(extents);
             let mut source = Self::new(key(whole.first), whole, targets);
             if indexes.len() > 1 {
                 let terms = vec![None; indexes.len()];
@@ -129,7 +118,7 @@ impl Source {
     pub fn singles(&self) -> Vec<Self> {
         let single = |(part, extent): (usize, &Extent)| {
             let mut source = manifest::Source::Extents {
-                extents: vec![extent.clone()],
+                extents: [extent.clone()].into(),
                 crc32c: None,
             }
             .marked_final(self.files.is_final());

@@ -53,12 +53,27 @@ impl Source {
     /// Its batch is saved with this sum. Returns the terms if they are to be stored.
     pub fn record(&mut self, sum: Digest) -> Option<Box<[Digest]>> {
         self.recorded = Some(sum);
-        if self.terms.all.iter().copied().reduce(Digest::plus) != Some(sum) {
-            self.terms = Terms::default();
-            return None;
+        self.prove_terms()
+    }
+
+    /// Returns them if they make the recorded sum, and are to be stored.
+    pub fn prove_terms(&mut self) -> Option<Box<[Digest]>> {
+        let sum = self.terms.all.iter().copied().reduce(Digest::plus);
+        self.terms.are_proved = sum.is_some() && sum == self.recorded;
+        let was_stored = std::mem::replace(&mut self.terms.are_stored, self.terms.are_proved);
+        (self.terms.are_proved && !was_stored).then(|| self.terms.all.clone())
+    }
+
+    /// Whether its batch is saved, and it does not know with which terms.
+    pub fn lacks_terms(&self) -> bool {
+        self.recorded.is_some() && self.terms.are_kept() && !self.terms.are_proved
+    }
+
+    /// A holder has said this of a part.
+    pub fn hear_term(&mut self, part: usize, term: Digest) {
+        if self.lacks_terms() {
+            self.terms.all[part] = term;
         }
-        self.terms.are_proved = true;
-        (!std::mem::replace(&mut self.terms.are_stored, true)).then(|| self.terms.all.clone())
     }
 
     /// The term that a part was saved with, if this host knows it.

@@ -1,9 +1,11 @@
 //! The sources of an independent coflow's batches, once those are saved or dropped.
 
+use std::collections::BTreeSet;
+
 use super::{Links, Note, Phase, Sources};
 use crate::control::context::Context;
 use crate::control::member::source::Fingerprint;
-use crate::{Digest, FlowId};
+use crate::{Digest, FlowId, Run};
 
 impl Sources {
     /// What is mixed into the keys of a source's files. Independent batches may have other versions of one path.
@@ -36,6 +38,35 @@ impl Sources {
         if let Some(terms) = unstored.flatten() {
             self.own.notes.add(first, Note::Terms(terms.into()));
         }
+    }
+
+    /// The flows of a saved batch's source, if their terms are not known.
+    pub fn without_terms(&self, first: FlowId) -> Option<Run> {
+        let source = self.own.sources.get(&first).filter(|it| it.lacks_terms())?;
+        let (count, stride) = (source.parts() as u32, 1);
+        Some(Run {
+            first,
+            count,
+            stride,
+        })
+    }
+
+    /// Takes what a holder says of saved flows. Returns whether that has proved the terms of a source.
+    pub fn hear_terms(&mut self, terms: Vec<(FlowId, Digest)>) -> bool {
+        let (mut heard, mut has_proved) = (BTreeSet::new(), false);
+        for (flow, term) in terms {
+            if let Some((first, part)) = self.find(flow) {
+                self.with(first, |source| source.hear_term(part, term));
+                heard.insert(first);
+            }
+        }
+        for first in heard {
+            if let Some(Some(terms)) = self.with(first, |source| source.prove_terms()) {
+                self.own.notes.add(first, Note::Terms(terms.into()));
+                has_proved = true;
+            }
+        }
+        has_proved
     }
 
     pub fn remove_batch(&mut self, cx: &mut Context, (net, tokens): Links, batch: u32) {

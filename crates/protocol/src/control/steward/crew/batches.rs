@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::dealing::{of_flows, parts_of, sources_of};
 use super::heirs::{Reach, Succession};
 use super::sums::sum_of;
-use super::{Crew, MemberView};
+use super::{Crew, Mark, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::fates::{BatchWord, Dropped, Fates};
@@ -42,6 +42,7 @@ pub struct Batches {
     /// The saved batches whose receivers have been rerouted since.
     pub(super) moved: BTreeMap<u32, Succession>,
     pub(super) reach: Reach,
+    has_spares: bool,
 }
 
 #[derive(Default)]
@@ -72,6 +73,18 @@ pub enum Ruling {
 }
 
 impl Batches {
+    pub(super) fn new(has_spares: bool) -> Box<Self> {
+        Box::new(Self {
+            has_spares,
+            ..Self::default()
+        })
+    }
+
+    /// Those of the batches that have yet to be dropped for them.
+    pub(super) fn faults(&self) -> impl Iterator<Item = &Error> {
+        (self.due.iter()).filter_map(|it| self.pending.get(it)?.fault.as_ref())
+    }
+
     /// Takes a batch that is new, or that a reroute may have changed.
     pub(super) fn track(&mut self, number: u32, batch: &Batch, since: Nanos) {
         self.note_shape(number, batch);
@@ -123,6 +136,10 @@ impl Batches {
     pub(super) fn forget_words_of(&mut self, host: HostId) {
         for tally in self.pending.values_mut() {
             tally.take_back(host);
+            if self.has_spares {
+                // A reroute may have taken what it refused.
+                tally.fault.take_if(|it| it.refuser() == Some(host));
+            }
         }
         self.losses.retain(|it, _| it.1 != host);
         self.refusals.remove(&host);
@@ -273,7 +290,7 @@ impl Crew {
         let Some(at) = self.find(from).filter(|_| ticket == self.ticket()) else {
             return;
         };
-        self.members[at].hear_from();
+        self.members.edit(at).hear_from();
         if !self.has_briefed(from, brief) {
             return;
         }
@@ -320,7 +337,7 @@ impl Crew {
             && let Some(batches) = &self.batches
         {
             batches.tell((log, self.shared), parts, &mut fates);
-            self.members[at].order(cx, ticket, Order::Fates(fates));
+            self.members.edit(at).order(cx, ticket, Order::Fates(fates));
         }
     }
 
@@ -347,10 +364,16 @@ impl Crew {
             let is_news = log.keeps(number) && log.lost_at(number).is_none();
             return is_news.then(|| Ruling::Lose(cause.clone()));
         }
+        if let Some(cause) = batches.pending.get(&number)?.fault.clone() {
+            let may_pass = self.may_mend(&cause);
+            self.batches
+                .as_mut()?
+                .due
+                .extend(may_pass.then_some(number));
+            return (!may_pass).then_some(Ruling::Fail(cause));
+        }
         let tally = batches.pending.get_mut(&number)?;
-        if let Some(cause) = &tally.fault {
-            return Some(Ruling::Fail(cause.clone()));
-        } else if let Some(cause) = tally.whole.keys().find_map(|&host| removal_of(cx, host)) {
+        if let Some(cause) = tally.whole.keys().find_map(|&host| removal_of(cx, host)) {
             return Some(Ruling::Fail(cause));
         } else if !tally.awaited.is_empty() {
             return None;
@@ -475,10 +498,10 @@ impl Crew {
         };
         let tally = batches.untrack(number);
         for (host, parts) in parts {
-            let Ok(at) = self.members.binary_search_by_key(&host, |it| it.host) else {
+            let Some(mut member) = self.members.edit_host(host) else {
                 continue;
             };
-            let (member, mut fates) = (&mut self.members[at], Box::<Fates>::default());
+            let mut fates = Box::<Fates>::default();
             batches.tell((log, self.shared), &parts, &mut fates);
             if is_drop {
                 member.rouse(cx);
@@ -572,10 +595,10 @@ impl Crew {
 
     /// Whether every member that answers has acted on the drops that it was told of.
     pub fn has_heard_drops(&self, cx: &Context) -> bool {
-        self.members.iter().all(|it| {
+        self.members.marked(Mark::MissesDrop).all(|it| {
             let has_refused =
                 (self.batches.as_ref()).is_some_and(|all| all.refusal(it.host).is_some());
-            it.heard_serial >= it.drop_serial || has_refused || cx.link().is_silent(it.host)
+            has_refused || cx.link().is_silent(it.host)
         })
     }
 }

@@ -1,17 +1,34 @@
 //! Gets the sums that [answers wait for](crate::control::steward), and holds each source to the first that it had.
 
-use super::Crew;
 use super::sums::sum_of;
+use super::{Crew, Mark, MemberView};
 use crate::control::context::Context;
 use crate::control::message::ToMember;
 use crate::control::record::sums::SourceSum;
 use crate::request::{Code, Error};
 use crate::{Digest, FlowId, HostId};
 
+impl MemberView {
+    fn is_past_asking(&self, cx: &Context) -> bool {
+        self.has_sent() && (self.waiver.is_some() || cx.link().is_suspect(self.host))
+    }
+}
+
 impl Crew {
+    /// The senders whose sums only their receivers can tell.
+    pub fn past_asking(&self, cx: &Context) -> Vec<HostId> {
+        let odd = (self.members.doubted(cx)).chain(self.members.marked(Mark::Waived));
+        Vec::from_iter(odd.filter(|it| it.is_past_asking(cx)).map(|it| it.host))
+    }
+
+    /// Whether any sender may have to be [asked](Self::ask_for_sums) again, since the last call.
+    pub fn take_need_to_ask(&mut self) -> bool {
+        std::mem::take(&mut self.has_shared_again)
+    }
+
     pub fn ask_for_sums(&mut self, cx: &mut Context, sender: HostId, batch: u32) {
         if let Some(at) = self.find(sender)
-            && (self.members[at].summed_batches).edit(|all| all.insert(batch))
+            && (self.members.edit(at).summed_batches).edit(|all| all.insert(batch))
         {
             cx.tell_member(sender, self.ticket(), ToMember::SumsDue(batch));
         }
@@ -29,11 +46,8 @@ impl Crew {
         senders: &[HostId],
         unbound: impl Fn(HostId) -> I,
     ) {
-        let is_past_asking = |host: &&HostId| {
-            self.member(**host).is_some_and(|it| {
-                it.has_sent() && (it.waiver.is_some() || cx.link().is_suspect(it.host))
-            })
-        };
+        let is_past_asking =
+            |host: &&HostId| self.member(**host).is_some_and(|it| it.is_past_asking(cx));
         let firsts = Vec::from_iter(
             senders
                 .iter()

@@ -100,8 +100,8 @@ impl Crew {
         );
     }
 
-    /// Gathers the crew of a whole coflow's draft, and shares that out.
-    pub fn for_whole(
+    /// Gathers the crew of a draft that has a batch, and shares that out.
+    pub fn for_draft(
         cx: &mut Context,
         id: CoflowId,
         ballot: Ballot,
@@ -122,8 +122,7 @@ impl Crew {
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
-        self.members
-            .reserve_exact(parts.len().saturating_sub(self.members.len()));
+        self.members.reserve(parts.len());
         // A host joins an independent coflow with no part, so that it takes or refuses each batch on its own.
         for &host in parts.keys() {
             let Some(batches) = &self.batches else { break };
@@ -139,6 +138,7 @@ impl Crew {
                 position,
                 is_binding,
             });
+            self.seek_spares_afresh(host);
             let Some(at) = self.find(host) else {
                 let hand = Hand {
                     parts: vec![part],
@@ -150,7 +150,7 @@ impl Crew {
             if let Some(batches) = &mut self.batches {
                 batches.set_refusal(host, batches.refusal(host).cloned());
             }
-            let (member, parts) = (&mut self.members[at], vec![part]);
+            let (mut member, parts) = (self.members.edit(at), vec![part]);
             if member.checked >= member.shared {
                 member.checked = position;
             }
@@ -201,7 +201,7 @@ impl Crew {
                     Sending::First
                 };
                 if let Some(at) = self.find(host).filter(|_| unawaited.contains(&host)) {
-                    self.members[at].awaited_since = cx.now();
+                    self.members.edit(at).awaited_since = cx.now();
                 }
                 self.join(cx, record, Phase::Admitted, sending, host, hand);
             }
@@ -364,19 +364,20 @@ impl Crew {
         let again = sending == Sending::Again;
         // A member that takes a share for an earlier boot's, key and all, doubts what readers have seen.
         let confirmed = phase == Phase::Admitted && (again || cx.greetings.has_answered(host));
-        let at = self.members.partition_point(|member| member.host < host);
-        if !self.has(host) {
+        self.has_shared_again |= self.has(host);
+        let at = self.find(host).unwrap_or_else(|| {
             cx.rewatch(None, Some(host), Watch::Loose);
-            self.members.insert(at, MemberView::default());
-        }
+            self.members.add(host)
+        });
         self.rounds.edit(|all| all.remove(&host));
         self.forget_reopenings_of(host);
         if let Some(batches) = &mut self.batches {
             batches.forget_words_of(host);
         }
         self.stir(host);
+        self.seek_spares_afresh(host);
         self.compare_again();
-        let member = &mut self.members[at];
+        let mut member = self.members.edit(at);
         member.rouse(cx);
         let received = member.receives;
         *member = MemberView {
@@ -423,6 +424,8 @@ impl Crew {
             key: confirmed.then_some(record.key),
             label: record.label.clone(),
             lease_ms: record.lease.shortest_ms(),
+            permit_ms: record.lease.permit_ms,
+            awaits_room: record.may_divert().then(|| record.may_overflow()),
             kept: confirmed && record.lease.keeps_flows(),
             decision: member.decision(record),
             again,
@@ -430,7 +433,6 @@ impl Crew {
             sealed: record.sealed,
             is_in_debt: member.is_in_debt,
             sums: hand.sums,
-            was_open: record.whole.is_none(),
             is_undecided: None,
             has_gone_back: record.has_gone_back().then_some(true),
             role: record.is_relieved(host).then_some(Role::Relieved),

@@ -1,6 +1,6 @@
 //! The senders that owe a check of shared files, which they make once they hear of the seal.
 
-use super::Crew;
+use super::{Crew, Mark};
 use crate::control::context::Context;
 use crate::control::message::{Debt, ToMember};
 use crate::control::record::Record;
@@ -14,8 +14,8 @@ impl Crew {
             .find(from)
             .filter(|_| to == (self.ticket(), self.ballot))
         {
-            self.members[at].rouse(cx);
-            self.members[at].is_in_debt = word != Debt::Paid;
+            self.members.edit(at).rouse(cx);
+            self.members.edit(at).is_in_debt = word != Debt::Paid;
             self.debts.edit(|all| all.push((from, word)));
         }
     }
@@ -25,7 +25,7 @@ impl Crew {
     }
 
     pub fn debtors(&self) -> Vec<HostId> {
-        let debtors = self.members.iter().filter(|member| member.owes_check());
+        let debtors = self.members.marked(Mark::InDebt);
         debtors.map(|member| member.host).collect()
     }
 

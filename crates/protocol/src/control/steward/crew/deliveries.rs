@@ -59,7 +59,7 @@ impl Crew {
                         || round.unasked().any(|it| !cx.link().is_suspect(it))
                 })
         };
-        let senders = Vec::from_iter(self.members.iter().filter(is_due).map(|it| it.host));
+        let senders = Vec::from_iter(self.members.doubted(cx).filter(is_due).map(|it| it.host));
         if senders.is_empty() {
             return;
         }
@@ -80,7 +80,7 @@ impl Crew {
             rounds.insert(sender, round);
         }
         for (receiver, flows) in flows {
-            let Some(member) = self.find(receiver).map(|at| &mut self.members[at]) else {
+            let Some(mut member) = self.members.edit_host(receiver) else {
                 continue;
             };
             let answers = !cx.link().is_suspect(receiver);
@@ -106,16 +106,19 @@ impl Crew {
     /// Has senders withdraw their offers to the silent receivers that have all their flows.
     pub fn spare_finished_receivers(&mut self, cx: &mut Context) {
         let is_spared = |it: &&MemberView| cx.link().is_suspect(it.host) && it.seems_finished();
-        let hosts = Vec::from_iter(self.members.iter().filter(is_spared).map(|it| it.host));
+        let hosts = Vec::from_iter(self.members.doubted(cx).filter(is_spared).map(|it| it.host));
         let has_more = (hosts.iter()).any(|host| self.spared.binary_search(host).is_err());
         let ticket = self.ticket();
-        for member in &mut self.members {
-            member.is_spared &= !has_more;
-            let may_offer = member.sending && !cx.link().is_suspect(member.host);
-            if may_offer && !hosts.is_empty() && !std::mem::replace(&mut member.is_spared, true) {
-                member.order(cx, ticket, Order::Spare(hosts.clone()));
-            }
-        }
+        self.members.edit_each(
+            |_| !hosts.is_empty(),
+            |member| {
+                member.is_spared &= !has_more;
+                let may_offer = member.sending && !cx.link().is_suspect(member.host);
+                if may_offer && !std::mem::replace(&mut member.is_spared, true) {
+                    member.order(cx, ticket, Order::Spare(hosts.clone()));
+                }
+            },
+        );
         self.spared.edit(|all| *all = hosts);
     }
 
@@ -165,7 +168,7 @@ impl Crew {
     fn credit_if_delivered(&mut self, sender: HostId) {
         let is_delivered = (self.rounds.get(&sender)).is_some_and(|it| it.awaited.is_empty());
         if let Some(at) = self.find(sender).filter(|_| is_delivered) {
-            let member = &mut self.members[at];
+            let mut member = self.members.edit(at);
             (member.opened, member.sending) = (member.sends, false);
         }
     }

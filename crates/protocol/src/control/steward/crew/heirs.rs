@@ -185,7 +185,9 @@ impl Crew {
                 },
             );
             if let Some(at) = self.find(heir) {
-                self.members[at].order(cx, ticket, Order::Fates(fates.into()));
+                self.members
+                    .edit(at)
+                    .order(cx, ticket, Order::Fates(fates.into()));
             }
         }
     }
@@ -238,12 +240,12 @@ impl Crew {
             owed: Vec::from_iter((!was_owed).then_some(batch)),
             ..Fates::default()
         };
-        for former in self
-            .members
-            .iter_mut()
-            .filter(|it| succession.formers.contains(&it.host))
-        {
-            former.order(cx, ticket, Order::Fates(fates.clone().into()));
+        let mut formers = succession.formers.clone();
+        formers.sort_unstable();
+        for former in formers {
+            if let Some(mut former) = self.members.edit_host(former) {
+                former.order(cx, ticket, Order::Fates(fates.clone().into()));
+            }
         }
     }
 
@@ -297,8 +299,10 @@ impl Crew {
                 .flat_map(|it| &it.formers);
             // A supplier returns flows with its latest order, which may be another batch's. So only its own
             // number, the last one tried, says where to go on.
-            let is_next =
-                |&&host: &&HostId| order.tried.last() < Some(&host) && !cx.link().is_suspect(host);
+            let is_next = |&&host: &&HostId| {
+                let is_absent = cx.link().is_suspect(host) || self.is_written_off(host);
+                order.tried.last() < Some(&host) && !is_absent
+            };
             if let Some(&former) = formers.filter(is_next).min() {
                 let supply = Supply {
                     flows: runs.to_vec(),

@@ -38,7 +38,7 @@ impl Crew {
         for lot in Vec::from_iter(self.lots(record)) {
             let holders = self.holdings_of(cx, record, lot);
             let serial = self.take_stock_of_copy(cx, lot).or_else(|| {
-                let member = self.find(lot).map(|at| &mut self.members[at])?;
+                let mut member = self.members.edit_host(lot)?;
                 if !cx.link().is_suspect(lot) {
                     member.order(cx, ticket, Order::TakeStock);
                 }

@@ -6,6 +6,7 @@
 //! before it asks for one, and the reading's write takes back a receipt that differs from that report.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use super::reopenings::PAGE_SUMS;
 use super::{Crew, MemberView};
@@ -15,7 +16,7 @@ use crate::control::record::receipt::{Finish, Receipt};
 use crate::control::record::sums::{SourceSum, Summand, Summands};
 use crate::control::record::{Log, Saved};
 use crate::sparse::Sparse;
-use crate::{HostId, Nanos};
+use crate::{HostId, Nanos, earlier};
 
 /// How many summands a receiver's receipt counts for beside its own, in the pacing of notes.
 const HEAD_ROWS: usize = 4;
@@ -24,6 +25,8 @@ const HEAD_ROWS: usize = 4;
 pub struct Receipts {
     /// The senders' sums that the log lacks.
     firsts: Sparse<Vec<SourceSum>>,
+    /// Until then they wait for the rest of their batch's, though some call awaits them.
+    gathers_until: Option<NonZeroU64>,
     /// When to look for members to write of, and for how many rows a turn is booked then.
     next: Option<(Nanos, usize)>,
     /// The length of the log with its last page.
@@ -156,7 +159,11 @@ impl MemberView {
 
 impl Crew {
     pub fn receipts_deadline(&self) -> Option<Nanos> {
-        Some(self.gathering.as_ref()?.receipts.next?.0)
+        let receipts = &self.gathering.as_ref()?.receipts;
+        earlier(
+            receipts.next.map(|it| it.0),
+            receipts.gathers_until.map(NonZeroU64::get),
+        )
     }
 
     /// Whether the chosen log has all that a later term would need from this host.
@@ -173,18 +180,25 @@ impl Crew {
     }
 
     /// The next page for the log, if it is time for one. It must go at this position. Senders' sums wait for no
-    /// turn if some call `awaits_sums`.
+    /// turn if some call awaits them. Then `lacking` says of how many of a batch's sources the log has no sum.
     pub fn take_receipts(
         &mut self,
         cx: &mut Context,
         position: u32,
-        awaits_sums: bool,
+        lacking: Option<impl Fn(u32) -> usize>,
     ) -> Option<Vec<Receipt>> {
         let receipts = &mut self.gathering.as_mut()?.receipts;
         let now = cx.now();
-        if awaits_sums && !receipts.firsts.is_empty() {
+        let gathers_until = receipts.gathers_until.take();
+        if let Some((lacking, last)) = lacking.zip(receipts.firsts.last()) {
             // Those that come until a page is chosen share the next.
             if receipts.written_below > self.shared {
+                return None;
+            }
+            // A page that answers no call would only keep the next one waiting.
+            let until = gathers_until.map_or(now + cx.link().pace().ack_delay(), NonZeroU64::get);
+            if receipts.firsts.len() < lacking(last.0.batch) && now < until {
+                receipts.gathers_until = NonZeroU64::new(until);
                 return None;
             }
             receipts.written_below = position + 1;
@@ -208,13 +222,16 @@ impl Crew {
         let firsts = (receipts.firsts).edit(|all| all.split_off(all.len().saturating_sub(room)));
         room -= firsts.len();
         page.extend((!firsts.is_empty()).then_some(Receipt::Firsts(firsts)));
-        for member in &mut self.members {
-            let rows = member.unwritten_rows();
-            if rows > 0 && room >= HEAD_ROWS {
-                member.write_receipt(&mut page, room - HEAD_ROWS);
-                room = room.saturating_sub(rows);
-            }
-        }
+        self.members.edit_each(
+            |it| it.unwritten_rows() > 0,
+            |member| {
+                let rows = member.unwritten_rows();
+                if room >= HEAD_ROWS {
+                    member.write_receipt(&mut page, room - HEAD_ROWS);
+                    room = room.saturating_sub(rows);
+                }
+            },
+        );
         receipts.next = Some((now + 1, 0));
         receipts.written_below = position + u32::from(!page.is_empty());
         Some(page).filter(|page| !page.is_empty())
@@ -223,14 +240,14 @@ impl Crew {
     /// For the write of a host's readings.
     pub fn take_back_receipt(&mut self, host: HostId) -> Option<Receipt> {
         let at = self.find(host)?;
-        self.members[at].hear_from();
-        self.members[at].take_back_receipt()
+        self.members.edit(at).hear_from();
+        self.members.edit(at).take_back_receipt()
     }
 
     /// Finds the receivers that earlier terms have written of.
     pub(super) fn find_receipts(&mut self, written: Written) {
         for (host, (_, receipt)) in written.receivers {
-            if let Some(member) = self.find(host).map(|at| &mut self.members[at]) {
+            if let Some(mut member) = self.members.edit_host(host) {
                 member.told.get_or_insert_default().receipt = receipt;
                 member.speaker = Speaker::Unheard;
             }
@@ -244,14 +261,14 @@ impl Crew {
                 && it.receipt().is_some()
                 && cx.link().is_suspect(it.host)
         };
-        if !self.members.iter().any(is_due) {
+        if !self.members.doubted(cx).any(is_due) {
             return;
         }
         // A busy log always has entries that are yet to be chosen, and a verdict would follow them.
         let mut written = Written::of(log, log.len());
-        for member in self.members.iter_mut().filter(|it| is_due(it)) {
+        self.members.edit_each(is_due, |member| {
             let Some((summands, Some(finish))) = written.receivers.remove(&member.host) else {
-                continue;
+                return;
             };
             member.told = Some(Box::new(Told {
                 written: summands.len(),
@@ -262,7 +279,7 @@ impl Crew {
             (member.revised, member.speaker) = (finish.revised, Speaker::Receipt);
             let (flows, bytes) = (finish.flows.into(), finish.bytes);
             member.progress = Saved { flows, bytes };
-        }
+        });
         self.compare_again();
     }
 }

@@ -118,7 +118,7 @@ impl Crew {
         all.written = position + 1;
         for &Reopening { sender, sum } in &page {
             if let Some(at) = self.find(sender) {
-                self.members[at].unnoted.edit(|all| all.remove(&sum.0));
+                self.members.edit(at).unnoted.edit(|all| all.remove(&sum.0));
             }
         }
         self.compare_again();
@@ -139,7 +139,7 @@ impl Crew {
             (by_sender.entry(reopening.sender).or_default()).push(reopening.sum);
         }
         for (sender, sums) in by_sender {
-            let Some(member) = self.find(sender).map(|at| &mut self.members[at]) else {
+            let Some(mut member) = self.members.edit_host(sender) else {
                 continue;
             };
             match is_decided {

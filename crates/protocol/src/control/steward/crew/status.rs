@@ -1,6 +1,8 @@
 //! What a client is told of a running coflow: how much is saved, and whom it is waiting for.
 
-use super::{Crew, MemberView};
+use std::collections::BTreeMap;
+
+use super::{Crew, Mark, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::Saved;
@@ -9,14 +11,33 @@ use crate::{HostId, MILLISECOND, Nanos};
 
 const MAX_HOLDUPS: usize = 16;
 
+/// Lower is more telling.
+pub fn urgency(holdup: Holdup) -> u8 {
+    match holdup {
+        Holdup::Silent => 0,
+        Holdup::LateSource => 1,
+        Holdup::NoRoom | Holdup::SlowDisk | Holdup::BlockedSource => 2,
+        Holdup::NoAnswer => 3,
+        Holdup::Behind(_) => 4,
+        Holdup::LossyLink => 5,
+        Holdup::Transferring => 6,
+    }
+}
+
+/// As many of these members' holdups with this urgency as a status could show.
+fn first_of<'a>(
+    cx: &Context,
+    members: impl Iterator<Item = &'a MemberView>,
+    wanted: u8,
+) -> BTreeMap<HostId, Holdup> {
+    let holdups = members.map(|member| (member.host, member.holdup(cx)));
+    let holdups = holdups.filter(|it| urgency(it.1) == wanted);
+    holdups.take(MAX_HOLDUPS).collect()
+}
+
 impl Crew {
     pub fn saved(&self) -> Saved {
-        self.members
-            .iter()
-            .fold(Saved::default(), |sum, member| Saved {
-                flows: sum.flows + member.progress.flows,
-                bytes: sum.bytes.saturating_add(member.progress.bytes),
-            })
+        self.members.saved()
     }
 
     /// Asks the busy members how they stand, unless that would take 1% of the link. Returns when
@@ -30,7 +51,7 @@ impl Crew {
         if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
             self.polled_at = Some(cx.now());
             self.find_stragglers(cx);
-            for member in self.members.iter_mut().filter(|member| member.is_needed()) {
+            self.members.edit_each(MemberView::is_needed, |member| {
                 if member.is_done() {
                     cx.probe(member.host);
                 // A second poll would only queue behind the first.
@@ -38,25 +59,29 @@ impl Crew {
                     member.order(cx, ticket, Order::Poll(Vec::new()));
                     member.answer_by = Some(answer_by);
                 }
-            }
+            });
         }
         answer_by
     }
 
     pub fn has_answered(&self, cx: &Context) -> bool {
-        self.members.iter().all(|member| {
-            member.heard_serial >= member.serial
-                || member.is_done()
-                || cx.link().is_silent(member.host)
-        })
+        (self.members.marked(Mark::Unanswered)).all(|member| cx.link().is_silent(member.host))
     }
 
     /// Whom the coflow is waiting for, with the more telling reasons first.
     pub fn holdups(&self, cx: &Context) -> Vec<(HostId, Holdup)> {
-        let busy = self.members.iter().filter(|member| !member.is_done());
-        let mut holdups: Vec<_> = busy
-            .map(|member| (member.host, member.holdup(cx)))
-            .collect();
+        let silent = self.members.doubted(cx).filter(|it| !it.is_done());
+        let late = (self.members).marked_within(Mark::Polled(0)..=Mark::Polled(cx.now()));
+        let mut first = first_of(cx, silent, urgency(Holdup::Silent));
+        first.extend(first_of(cx, late, urgency(Holdup::NoAnswer)));
+        for urgency in 0..=urgency(Holdup::Transferring) {
+            first.extend(first_of(
+                cx,
+                self.members.marked(Mark::Busy(urgency)),
+                urgency,
+            ));
+        }
+        let mut holdups = Vec::from_iter(first);
         for (host, holdup) in self.holdups_of_copies(cx) {
             if holdup != Holdup::Transferring || self.member(host).is_none_or(MemberView::is_done) {
                 holdups.push((host, holdup));
@@ -68,15 +93,7 @@ impl Crew {
                 *holdup = Holdup::Transferring;
             }
         }
-        holdups.sort_by_key(|(_, holdup)| match holdup {
-            Holdup::Silent => 0,
-            Holdup::LateSource => 1,
-            Holdup::NoRoom | Holdup::SlowDisk | Holdup::BlockedSource => 2,
-            Holdup::NoAnswer => 3,
-            Holdup::Behind(_) => 4,
-            Holdup::LossyLink => 5,
-            Holdup::Transferring => 6,
-        });
+        holdups.sort_by_key(|it| urgency(it.1));
         holdups.truncate(MAX_HOLDUPS);
         holdups
     }

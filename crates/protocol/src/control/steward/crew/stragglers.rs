@@ -42,7 +42,8 @@ pub struct Stragglers {
     gauges: BTreeMap<HostId, Gauge>,
     /// In bytes a second.
     best_rate: u64,
-    judged_at: Nanos,
+    /// In order, those that had been slow for long enough at the last judgement.
+    slow: Vec<HostId>,
 }
 
 fn rate(bytes: u64, span: Nanos) -> u64 {
@@ -86,12 +87,17 @@ impl Stragglers {
             let since = gauge.slow_since.unwrap_or(now);
             gauge.slow_since = slow.contains(host).then_some(since);
         }
-        self.judged_at = now;
+        let has_lasted = |it: &Gauge| it.slow_since.is_some_and(|since| since + SLOW_FOR <= now);
+        let lasting = self.gauges.iter().filter(|it| has_lasted(it.1));
+        self.slow = Vec::from_iter(lasting.map(|it| *it.0));
+    }
+
+    pub fn slow(&self) -> &[HostId] {
+        &self.slow
     }
 
     pub fn is_slow(&self, host: HostId) -> bool {
-        let since = self.gauges.get(&host).and_then(|gauge| gauge.slow_since);
-        since.is_some_and(|since| since + SLOW_FOR <= self.judged_at)
+        self.slow.binary_search(&host).is_ok()
     }
 
     fn slow_on(&self, way: usize, busy: &[Contestant], finished: bool) -> Vec<HostId> {

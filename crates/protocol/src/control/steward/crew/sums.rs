@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::receipts::Receipts;
 use super::reopenings::Noted;
-use super::{Crew, MemberView};
+use super::{Crew, Mark, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Sums};
@@ -35,8 +35,8 @@ pub struct Gathering {
 
 enum Comparison {
     Agrees(Vec<SourceSum>),
-    /// These are right, and nobody has told the sums of the other sources, which have one version.
-    Lacks(Vec<SourceSum>),
+    /// These are right, and nobody has told the sums of these other sources, which have one version.
+    Lacks(Vec<SourceSum>, BTreeSet<FlowId>),
     /// Some receiver may have another version than one of these senders has.
     Differs(BTreeSet<HostId>),
 }
@@ -45,6 +45,22 @@ struct Impasse {
     comparison: Comparison,
     ask_at: Nanos,
     asks: u8,
+    /// No member before this place in the roster has more terms to tell.
+    told_below: usize,
+}
+
+impl Impasse {
+    /// Takes a first opening's sum, unless that may end it. A wide stage's senders tell theirs one by one.
+    fn stands_with(&mut self, cx: &Context, sum: SourceSum) -> bool {
+        match &mut self.comparison {
+            Comparison::Lacks(sums, lacking) if lacking.len() > 1 => {
+                sums.extend(lacking.remove(&sum.0).then_some(sum));
+                (self.ask_at, self.asks) = (cx.now() + cx.link().patience() / 4, 0);
+                true
+            }
+            _ => false,
+        }
+    }
 }
 
 impl Gathering {
@@ -140,8 +156,12 @@ impl Crew {
         };
         self.on_reopened(from, sums.reopened);
         if let Some(summands) = sums.received.filter(|_| self.gathering.is_some()) {
-            self.members[at].hear_from();
-            self.members[at].told.get_or_insert_default().hear(summands);
+            self.members.edit(at).hear_from();
+            self.members
+                .edit(at)
+                .told
+                .get_or_insert_default()
+                .hear(summands);
             self.compare_again();
         }
         self.hear_firsts(cx, sums.firsts);
@@ -155,7 +175,13 @@ impl Crew {
             {
                 gathering.firsts.edit(|all| all.insert(first, sum));
                 gathering.receipts.hear_first(cx, (first, sum));
-                self.compare_again();
+                let impasse = gathering
+                    .impasse
+                    .as_mut()
+                    .filter(|_| self.reopenings.is_none());
+                if !impasse.is_some_and(|it| it.stands_with(cx, (first, sum))) {
+                    self.compare_again();
+                }
             }
         }
     }
@@ -163,9 +189,7 @@ impl Crew {
     /// Something that the last comparison rested on has changed.
     pub(super) fn compare_again(&mut self) {
         if (self.gathering.as_mut()).is_some_and(|it| it.impasse.take().is_some()) {
-            for member in &mut self.members {
-                member.is_questioned = false;
-            }
+            (self.members).edit_each(|it| it.is_questioned, |it| it.is_questioned = false);
         }
     }
 
@@ -186,7 +210,11 @@ impl Crew {
     /// Whether the flow has a stand-in that has yet to say which bytes it has.
     pub(super) fn awaits_opening(&self, flow: FlowId) -> bool {
         let first = self.gathering.as_ref().map(|it| it.source_of(flow).0);
-        first.is_some_and(|first| self.members.iter().any(|it| it.unnoted.contains(&first)))
+        first.is_some_and(|first| {
+            self.members
+                .marked(Mark::Unnoted)
+                .any(|it| it.unnoted.contains(&first))
+        })
     }
 
     pub fn comparison_deadline(&self) -> Option<Nanos> {
@@ -208,15 +236,13 @@ impl Crew {
                 comparison,
                 ask_at: cx.now() + pause,
                 asks: 0,
+                told_below: 0,
             })
         });
-        let has_no_more = |it: &MemberView| {
-            let has_answered = it.retell_serial.is_some_and(|at| it.heard_serial >= at);
-            it.receives == 0 || has_answered || cx.is_lost(it.host)
-        };
         match impasse.comparison {
             // The receivers' sums still prove the flows of those sources.
-            Comparison::Lacks(sums) if self.members.iter().all(has_no_more) => {
+            Comparison::Lacks(mut sums, _) if self.has_all_terms(cx, &mut impasse.told_below) => {
+                sums.sort_by_key(|it| it.0);
                 return self.end_gathering(sums);
             }
             Comparison::Agrees(sums) => return self.end_gathering(sums),
@@ -231,15 +257,31 @@ impl Crew {
         None
     }
 
+    /// Whether every receiver has told all its terms, or is lost. It goes on from the place `from`.
+    fn has_all_terms(&self, cx: &Context, from: &mut usize) -> bool {
+        let has_no_more = |at: &usize| {
+            let it = &self.members[*at];
+            let has_answered = it.retell_serial.is_some_and(|at| it.heard_serial >= at);
+            it.receives == 0 || has_answered || cx.is_lost(it.host)
+        };
+        *from += (*from..self.members.len()).take_while(has_no_more).count();
+        // A lost host may have returned.
+        if *from == self.members.len() {
+            *from = (0..*from).take_while(has_no_more).count();
+        }
+        *from == self.members.len()
+    }
+
     fn end_gathering(&mut self, sums: Vec<SourceSum>) -> Option<Vec<SourceSum>> {
         if let Err(error) = self.check_firsts(&sums) {
             self.note_fault(None, error);
             return None;
         }
         self.gathering = None;
-        for member in &mut self.members {
-            (member.told, member.is_questioned) = (None, false);
-        }
+        self.members.edit_each(
+            |_| true,
+            |member| (member.told, member.is_questioned) = (None, false),
+        );
         Some(sums)
     }
 
@@ -254,7 +296,7 @@ impl Crew {
             return Comparison::Differs(differing);
         }
         // Only the total can show that the receivers have these senders' versions.
-        let (mut unproved, mut wide, mut lacks) = (BTreeSet::new(), Vec::new(), false);
+        let (mut unproved, mut wide, mut lacks) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         for first in (gathering.wide_sources()).filter(|&it| sum_of(&sums, it).is_none()) {
             if let Some(sum) = self.saved_sum(first) {
                 wide.push((first, sum));
@@ -266,16 +308,17 @@ impl Crew {
                     wide.push((first, noted.sum));
                 }
                 (None, Some(&sum)) => wide.push((first, sum)),
-                (None, None) => lacks = true,
+                (None, None) => _ = lacks.insert(first),
             }
         }
         sums.append(&mut wide);
         sums.sort_by_key(|it| it.0);
         let contents = self.members.iter().filter_map(|member| member.content);
-        if !lacks && total(&sums) == contents.fold(Digest::default(), Digest::plus) {
+        if lacks.is_empty() && total(&sums) == contents.fold(Digest::default(), Digest::plus) {
             Comparison::Agrees(sums)
-        } else if lacks && unproved.is_empty() && self.has_narrow_sums(gathering, &sums) {
-            Comparison::Lacks(sums)
+        } else if !lacks.is_empty() && unproved.is_empty() && self.has_narrow_sums(gathering, &sums)
+        {
+            Comparison::Lacks(sums, lacks)
         } else {
             Comparison::Differs(unproved)
         }
@@ -293,28 +336,30 @@ impl Crew {
     /// A receiver that has other bytes then takes the stand-in's, or fails the coflow.
     fn ask_about(&mut self, cx: &mut Context, comparison: &Comparison) {
         let ticket = self.ticket();
-        for member in &mut self.members {
-            if let Comparison::Differs(senders) = comparison {
-                let is_sender = senders.contains(&member.host);
-                if is_sender || member.receives > 0 {
-                    member.rouse_to_answer(cx);
-                    member.is_questioned = true;
-                }
-                if is_sender {
-                    member.order(cx, ticket, Order::Recheck);
-                }
-            }
+        if let Comparison::Differs(senders) = comparison {
+            self.members.edit_each(
+                |_| true,
+                |member| {
+                    let is_sender = senders.contains(&member.host);
+                    if is_sender || member.receives > 0 {
+                        member.rouse_to_answer(cx);
+                        member.is_questioned = true;
+                    }
+                    if is_sender {
+                        member.order(cx, ticket, Order::Recheck);
+                    }
+                },
+            );
         }
         self.ask_for_all_terms(cx);
     }
 
     pub(super) fn ask_for_all_terms(&mut self, cx: &mut Context) {
         let ticket = self.ticket();
-        for member in &mut self.members {
-            if member.receives > 0 && member.retell_serial.is_none() {
-                member.order(cx, ticket, Order::Retell);
-                member.retell_serial = Some(member.serial);
-            }
-        }
+        let is_unasked = |it: &MemberView| it.receives > 0 && it.retell_serial.is_none();
+        self.members.edit_each(is_unasked, |member| {
+            member.order(cx, ticket, Order::Retell);
+            member.retell_serial = Some(member.serial);
+        });
     }
 }

@@ -1,9 +1,9 @@
 //! Tells a client which members to go on without: the silent ones, and the far slower.
 
-use std::cell::LazyCell;
+use std::collections::BTreeMap;
 
 use super::stragglers::{Contestant, FAR_SLOWER};
-use super::{Crew, MemberView};
+use super::{Crew, Mark, MemberView};
 use crate::control::context::{Context, Stewardship};
 use crate::request::{Holdup, Trouble};
 use crate::transport::Gait;
@@ -22,16 +22,17 @@ impl MemberView {
 
 impl Crew {
     pub fn troubles<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (HostId, Trouble)> {
-        let needed = self.members.iter().filter(|member| member.is_needed());
+        let stragglers = self.stragglers.iter().flat_map(|it| it.slow());
+        let stragglers = stragglers.filter_map(|&host| self.member(host));
+        let odd = (self.members.doubted(cx)).chain(self.members.marked(Mark::Lagging));
+        let odd = odd.chain(self.members.marked(Mark::Short));
+        let odd = BTreeMap::from_iter(odd.chain(stragglers).map(|it| (it.host, it)));
+        let needed = odd.into_values().filter(|member| member.is_needed());
         let needed = needed.filter(|member| !self.has_heir(cx, member.host));
-        let usual = LazyCell::new(|| [0, 1].map(|way| self.usual_rate(way)));
         needed.filter_map(move |member| {
             // A link that fails is slow both ways as a rule, and a host is surer of its uplink.
             let left = [!member.is_done(), !member.is_saved()];
-            let lags = |way: usize| match member.gaits[way] {
-                Gait::Lags(rate) => left[way] && FAR_SLOWER * rate.bytes() < usual[way],
-                _ => false,
-            };
+            let lags = |way: usize| left[way] && self.has_lagging_gait(member, way);
             let slow = (0..2).any(lags)
                 || (self.stragglers.as_ref()).is_some_and(|all| all.is_slow(member.host));
             let silent = cx.link().is_silent(member.host).then(|| {
@@ -40,16 +41,16 @@ impl Crew {
                     false => Trouble::Silent,
                 }
             });
-            let trouble = silent.or((slow && !member.is_done()).then_some(Trouble::Slow));
+            let full = member.is_short().then_some(Trouble::Full);
+            let trouble =
+                (silent.or(full)).or((slow && !member.is_done()).then_some(Trouble::Slow));
             Some((member.host, trouble?))
         })
     }
 
-    /// What the members can move in one direction: the median, or of two in the middle the higher.
-    fn usual_rate(&self, way: usize) -> u64 {
-        let mut rates = Vec::from_iter(self.members.iter().filter_map(|it| it.gaits[way].rate()));
-        rates.sort_unstable();
-        rates.get(rates.len() / 2).copied().unwrap_or(0)
+    /// Whether it moves far less one way than the other members can, by its own account.
+    pub(super) fn has_lagging_gait(&self, member: &MemberView, way: usize) -> bool {
+        matches!(member.gaits[way], Gait::Lags(rate) if FAR_SLOWER * rate.bytes() < self.members.usual_rate(way))
     }
 
     /// Looks at the members from time to time, for as long as a client is `watching`.
@@ -93,22 +94,25 @@ impl Crew {
 
     /// Whether a member that has yet to answer seems to be silent, and has not proved to be.
     fn has_doubts(&self, cx: &Context, seems: impl Fn(HostId) -> bool) -> bool {
-        let unchecked = self.members.iter().filter(|it| it.checked < it.shared);
+        let unchecked = self.members.doubted(cx).filter(|it| it.checked < it.shared);
         (unchecked.map(|it| it.host)).any(|host| seems(host) && !cx.link().is_silent(host))
     }
 
     /// When to see if it has.
     pub fn doubt_deadline(&self, cx: &Context) -> Option<Nanos> {
         let link = cx.link();
-        let seems = |host| link.is_rumoured(host) || link.is_doubtful(host);
+        let seems = |host| link.is_said_to_be_silent(host) || link.is_doubtful(host);
         (self.has_doubts(cx, seems)).then(|| cx.now() + link.pace().timeout())
     }
 
     /// Whether a call has waited long enough for the members. A dead one takes up to a tick more to
     /// prove silent, and the answer should say so.
     pub fn has_waited(&self, cx: &Context, until: Nanos) -> bool {
-        let link = cx.link();
-        until + link.patience() <= cx.now()
-            || (until <= cx.now() && !self.has_doubts(cx, |host| link.is_doubtful(host)))
+        until + cx.link().patience() <= cx.now() || (until <= cx.now() && self.is_beyond_doubt(cx))
+    }
+
+    /// Whether each member that has yet to answer either seems to be alive, or has proved silent.
+    pub fn is_beyond_doubt(&self, cx: &Context) -> bool {
+        !self.has_doubts(cx, |host| cx.link().is_doubtful(host))
     }
 }

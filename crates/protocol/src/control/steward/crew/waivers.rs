@@ -4,7 +4,7 @@
 //! source can turn out missing though its flows are on a disk that is mounted late, have been handed over, or are
 //! on a former receiver.
 
-use super::{Crew, MemberView};
+use super::{Crew, Mark, MemberView};
 use crate::control::context::Context;
 use crate::request::{Code, Error};
 
@@ -59,20 +59,19 @@ impl Crew {
         fault: Error,
         batches: Option<Vec<u32>>,
     ) {
-        let waiver = &mut self.members[at].waiver;
-        waiver.take_if(|it| it.hinders_nothing() && !it.covers(&batches));
-        let was_sent = waiver.as_ref().is_some_and(|it| it.covers(&batches))
-            || self.members[at].may_have_delivered
-            || self
-                .members
-                .iter()
-                .any(|it| self.has_full_copy(cx, it.host));
-        let member = &mut self.members[at];
+        (self.members.edit(at).waiver).take_if(|it| it.hinders_nothing() && !it.covers(&batches));
+        let member = &self.members[at];
+        let was_sent = || {
+            member.waiver.as_ref().is_some_and(|it| it.covers(&batches))
+                || member.may_have_delivered
+                || self.has_any_full_copy(cx)
+        };
         if fault.code == Code::SourceMissing
-            && was_sent
+            && was_sent()
             && member.unnoted.is_empty()
             && !member.owes_check()
         {
+            let mut member = self.members.edit(at);
             if let Some(waiver) = &mut member.waiver {
                 waiver.batches = batches;
             } else {
@@ -81,6 +80,7 @@ impl Crew {
                     batches,
                     need: Need::Any,
                 }));
+                drop(member);
                 self.seek_relays(cx);
             }
             self.has_waivers = true;
@@ -88,6 +88,10 @@ impl Crew {
             let host = member.host;
             self.note_fault(Some(host), fault);
         }
+    }
+
+    fn has_any_full_copy(&self, cx: &Context) -> bool {
+        self.holders.is_some() && (self.members.iter()).any(|it| self.has_full_copy(cx, it.host))
     }
 
     /// A waived fault counts after all, once some receiver lacks flows that nothing else may bring.
@@ -104,10 +108,11 @@ impl Crew {
                 || self.has_full_copy(cx, it.host)
                 || self.may_be_relayed_to(it.host)
         };
-        let mut lacking = self.members.iter().filter(|it| !it.is_saved()).peekable();
+        let mut lacking = self.members.marked(Mark::Unsaved).peekable();
         let (are_saved, are_covered) = (lacking.peek().is_none(), lacking.all(may_get_them));
+        drop(lacking);
         let mut faults = Vec::new();
-        for member in &mut self.members {
+        self.members.edit_marked(Mark::Waived, |member| {
             let owes_check = member.owes_check();
             match &mut member.waiver {
                 // Only its source could settle which version is right.
@@ -124,7 +129,7 @@ impl Crew {
                 }
                 _ => {}
             }
-        }
+        });
         for (host, fault) in faults {
             self.note_fault(Some(host), fault);
         }

@@ -155,6 +155,7 @@ impl Crew {
         role: Role,
     ) -> Box<Brief> {
         Box::new(Brief {
+            awaits_room: None,
             id: self.id,
             ballot: self.ballot,
             serial: 0,
@@ -163,7 +164,7 @@ impl Crew {
             label: record.label.clone(),
             key: (decision.is_some() || record.has_gone_back()).then_some(record.key),
             lease_ms: record.lease.shortest_ms(),
-            was_open: record.whole.is_none(),
+            permit_ms: record.lease.permit_ms,
             is_undecided: (decision.is_some() && record.verdict.is_none()).then_some(true),
             kept: record.lease.keeps_flows(),
             decision,

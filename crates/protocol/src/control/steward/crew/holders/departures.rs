@@ -52,7 +52,8 @@ impl Crew {
                 .is_done()
                 .then_some((member.host, (member.departure?, Some(member.busy_serial)))),
         };
-        let mut departures = BTreeMap::from_iter(self.members.iter().filter_map(departure));
+        let leaving = self.members.marked(super::super::Mark::Leaving);
+        let mut departures = BTreeMap::from_iter(leaving.filter_map(departure));
         let leavers = &mut self.holders_mut().leavers;
         leavers.retain(|host, it| departures.get(host) == Some(&(it.number, it.work)));
         departures.retain(|host, _| !leavers.contains_key(host));
@@ -101,7 +102,8 @@ impl Crew {
             };
             is_pledged = true;
             let is_stale = |&mut (host, brief): &mut _| {
-                !(holders.lots[&name].roster).contains(&(host, Some(brief), true))
+                !(holders.lots[&name].roster.iter())
+                    .any(|it| (it.0, it.1, it.2) == (host, Some(brief), true))
             };
             if pledge.voucher.take_if(is_stale).is_some() {
                 (leaver.open, pledge.ask_at) = (leaver.open + 1, cx.now());

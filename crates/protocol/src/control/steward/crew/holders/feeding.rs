@@ -56,7 +56,9 @@ impl Crew {
     ) {
         let lot = self.lot(name).expect("it has a copy");
         let (copy, parts) = (lot.copies[at].copy, &lot.parts[start..]);
-        if let Some(mut supply) = self.supply_to(record, copy.host, copy.ticket(record.ticket)) {
+        if let Some(mut supply) = self.supply_to(record, copy.host, copy.ticket(record.ticket))
+            && !record.has_gone_back()
+        {
             supply.flows = parts.iter().flat_map(Part::runs).collect();
             supply.stake = Some(Stake {
                 loads: [load_of(parts), load_of(&[])],
@@ -173,6 +175,7 @@ impl Crew {
         let is_wanted = |&flow: &FlowId| match record.verdict {
             Some(Verdict::Complete) => !is_holder,
             Some(Verdict::Failed(_)) => false,
+            None if record.has_gone_back() => false,
             // It may have been the receiver only before the batch was saved, and then no request goes there.
             None if self.batches.is_some() => true,
             None if self.awaits_opening(flow) => false,
@@ -210,7 +213,15 @@ impl Crew {
         let holders = self.holders_of(cx, record, name);
         let entry = |(holder, ticket): &(Holder, Ticket)| {
             let brief = self.holding(holder.host, *ticket).and_then(|it| it.1);
-            (holder.host, brief, holder.answers() && !holder.is_broken)
+            // One that was asked while it lacked flows too may have got them since.
+            let has_all = matches!(holder.stock, Stock::All | Stock::Proved)
+                && record.verdict == Some(Verdict::Complete);
+            (
+                holder.host,
+                brief,
+                holder.answers() && !holder.is_broken,
+                has_all,
+            )
         };
         let roster = Vec::from_iter(holders.iter().map(entry));
         let lot = self.holders_mut().lots.entry(name).or_default();

@@ -23,7 +23,9 @@ impl Crew {
                 continue;
             } else if is_complete {
                 if let Some(clearance) = self.clear(cx, (log, record), wish, Cover::Succeeded) {
-                    self.members[at].drop_former_copies(cx, record, clearance);
+                    self.members
+                        .edit(at)
+                        .drop_former_copies(cx, record, clearance);
                     self.stir(host);
                 }
             } else if record.verdict.is_none()
@@ -34,7 +36,7 @@ impl Crew {
                 let clearance = self.clear(cx, (log, record), wish, Cover::Succeeded);
                 let excuse = clearance.map(|_| Excuse::new(number, held));
                 let word = excuse.and(Some(number));
-                if std::mem::replace(&mut self.members[at].excused_departure, word) != word {
+                if std::mem::replace(&mut self.members.edit(at).excused_departure, word) != word {
                     cx.tell_member(host, ticket, ToMember::Excused(excuse));
                 }
             }

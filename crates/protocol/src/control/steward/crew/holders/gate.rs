@@ -8,6 +8,8 @@
 //! 3. **It has then listed the flows in question.**
 //! 4. **Every list answers a question that was asked just now,** and so does that of the holder that goes. So
 //!    a silent host's copy stays, and is judged when the host returns.
+//! 5. **The host hears of it at once, and from this term.** The record only says where flows are expected. A host
+//!    that has some elsewhere is listed again, since the witnesses may have lost theirs, or the record gone back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -98,7 +100,13 @@ impl Holdings {
 }
 
 #[derive(Default)]
-pub struct Gate(BTreeMap<Wish, Hearing>);
+pub struct Gate {
+    hearings: BTreeMap<Wish, Hearing>,
+    /// When it last let flows be deleted.
+    cleared_at: Option<Nanos>,
+    /// How often the keepers have taken too long to choose that.
+    lapses: u32,
+}
 
 struct Hearing {
     cover: Cover,
@@ -129,6 +137,7 @@ pub struct List {
     pub saved: Vec<Run>,
     /// See [`ToSteward::Stock`](crate::control::message::ToSteward::Stock).
     pub formers: Option<Vec<Run>>,
+    pub unprovable: Vec<Run>,
 }
 
 struct Witness {
@@ -167,13 +176,26 @@ impl Gate {
     /// The lots whose wishes have a witness in one of these.
     pub fn depending_on(&self, lots: &BTreeSet<HostId>) -> Vec<HostId> {
         let is_in = |it: &Witness| lots.contains(&it.question.place.lot);
-        let all = self.0.iter().filter(|it| it.1.witnesses.iter().any(is_in));
+        let all = self
+            .hearings
+            .iter()
+            .filter(|it| it.1.witnesses.iter().any(is_in));
         all.map(|it| it.0.place.lot).collect()
+    }
+
+    /// Whether the hosts whose places the last write has taken may delete their flows. Any others ask again.
+    pub fn take_clearance(&mut self, cx: &Context) -> bool {
+        let Some(at) = self.cleared_at.take() else {
+            return false;
+        };
+        let is_fresh = cx.now() <= at + shelf_life(cx, self.lapses + 1);
+        self.lapses += u32::from(!is_fresh);
+        is_fresh
     }
 
     /// A wish is repeated at every tick. One that is not loses its answers, unless it only waits for its own host.
     pub fn forget_given_up(&mut self, cx: &Context) {
-        self.0.retain(|_, it| {
+        self.hearings.retain(|_, it| {
             let is_unheard = it.own.answer.is_none() && it.witnesses.is_empty();
             is_unheard || cx.now() < it.wished_at + 2 * cx.link().patience()
         });
@@ -186,7 +208,7 @@ impl Crew {
             return;
         };
         (holders.searches.values_mut()).for_each(|it| it.hear(from, serial, &list));
-        for (wish, hearing) in &mut holders.gate.0 {
+        for (wish, hearing) in &mut holders.gate.hearings {
             let others = hearing.witnesses.iter_mut().map(|it| &mut it.question);
             let mut all = others.chain([&mut hearing.own]);
             if let Some(question) = all.find(|it| (it.place.host, it.serial) == (from, serial)) {
@@ -207,14 +229,14 @@ impl Crew {
     ) -> Option<Clearance> {
         let place = wish.place;
         if wish.departure.is_none() && self.is_void(cx, record, place) {
-            self.holders_mut().gate.0.remove(&wish);
+            self.holders_mut().gate.hearings.remove(&wish);
             let witnesses = Vec::new();
             return Some(Clearance { place, witnesses });
         } else if record.has_gone_back() {
             // The place may have flows that no share names, and so no list.
             return None;
         }
-        let known = self.holders_mut().gate.0.remove(&wish);
+        let known = self.holders_mut().gate.hearings.remove(&wish);
         // A host that has left never counts as answering, so each of its lists would be asked for again.
         let brief = (self.brief_at(place)).filter(|_| cx.chain().is_member(place.host))?;
         let mut hearing = match known.filter(|it| it.own.brief == brief && it.cover == cover) {
@@ -238,7 +260,10 @@ impl Crew {
         if answers(cx, place.host) {
             holders.look_again(cx, place.lot);
         }
-        holders.gate.0.insert(wish, hearing);
+        holders.gate.hearings.insert(wish, hearing);
+        if is_cleared && wish.departure.is_none() && !wish.is_of_formers {
+            holders.gate.cleared_at = Some(cx.now());
+        }
         is_cleared.then_some(Clearance { place, witnesses })
     }
 

@@ -93,7 +93,7 @@ pub struct Holders {
     awaits_disks_until: Nanos,
     /// When to ask such a place again.
     relays_due_at: Option<Nanos>,
-    /// The silent places that may yet stand in for a missing source.
+    /// The silent places that may yet stand in for a missing source or a silent sender.
     awaited: BTreeSet<Place>,
     /// The receivers for which the last such search has found some flow nowhere.
     unrelayed: BTreeSet<HostId>,
@@ -107,8 +107,8 @@ struct Lot {
     /// Its declared bytes, with a guess for the rest.
     work: u64,
     copies: Vec<CopyView>,
-    /// Its holders when they were last fed: each host, its last share, and whether it answers.
-    roster: Vec<(HostId, Option<u32>, bool)>,
+    /// Its holders when they were last fed: each host, its last share, whether it answers, and whether it has all.
+    roster: Vec<(HostId, Option<u32>, bool, bool)>,
     /// Holders that cannot send to another, and until when they are not asked to.
     cuts: Vec<(HostId, HostId, Nanos)>,
     setbacks: Option<Setbacks>,
@@ -156,6 +156,8 @@ struct CopyView {
     fault: Option<Box<Error>>,
     /// Its host has no member for it, and would not make one.
     has_refused: bool,
+    /// It has had a fault before the present one.
+    has_failed: bool,
     knows_verdict: bool,
     heard_at: Nanos,
     poll_at: Nanos,
@@ -305,6 +307,17 @@ impl Holders {
         (self.failed_at.get(&host)).is_some_and(|at| cx.now() < at + 4 * cx.link().patience())
     }
 
+    /// A host has failed again at a copy whose setback is noted.
+    fn note_failure(&mut self, cx: &Context, name: HostId, host: HostId, error: Error) {
+        match self.lots.get_mut(&name).and_then(|it| it.setbacks.as_mut()) {
+            Some(setbacks) => {
+                setbacks.last = error;
+                self.failed_at.insert(host, cx.now());
+            }
+            None => self.note_setback(cx, name, host, error),
+        }
+    }
+
     /// A host has failed to take a lot, or to get the flows that it lacks.
     fn note_setback(&mut self, cx: &Context, name: HostId, host: HostId, error: Error) {
         let now = cx.now();
@@ -343,13 +356,11 @@ impl Crew {
         let is_complete = record.verdict == Some(Verdict::Complete);
         if is_complete && self.has_leaver {
             // A mere sender is otherwise never told, and would not know that it can go.
-            for member in self
-                .members
-                .iter_mut()
-                .filter(|it| it.departure.is_some() && !it.knows_verdict)
-            {
-                member.tell_verdict(cx, record);
-            }
+            self.members.edit_marked(super::Mark::Leaving, |member| {
+                if !member.knows_verdict {
+                    member.tell_verdict(cx, record);
+                }
+            });
         }
         let has_leaver = self.has_leaver && (is_complete || record.hands_over());
         if self.holders.is_none()
@@ -443,6 +454,10 @@ impl Crew {
             return;
         };
         let (coflow, mut dropped) = (record.ticket, Vec::new());
+        let word = match holders.is_current() && holders.gate.take_clearance(cx) {
+            true => ToMember::Cleared,
+            false => ToMember::Dropped,
+        };
         // Under an earlier term, a reroute may have emptied a lot that has a copy.
         for copy in &holdings.copies {
             holders.lots.entry(copy.lot).or_default();
@@ -460,7 +475,7 @@ impl Crew {
                 // It may be listed with another lot now.
                 if record.has_dropped(host, ticket) {
                     holders.lot_of.remove(&ticket.micros);
-                    cx.tell_member(host, ticket, ToMember::Dropped);
+                    cx.tell_member(host, ticket, word.clone());
                 }
                 cx.rewatch(Some(host), None, Watch::Loose);
                 dropped.push((name, ticket));
@@ -496,6 +511,7 @@ impl Crew {
                         report: None,
                         fault: None,
                         has_refused: false,
+                        has_failed: false,
                         knows_verdict: false,
                         heard_at: 0,
                         poll_at: cx.now(),
@@ -507,10 +523,21 @@ impl Crew {
         }
         let still_has = |&host: &HostId| self.member(host).is_some_and(|it| it.receives > 0);
         let relieved = Vec::from_iter(holdings.relieved.iter().copied().filter(still_has));
-        if !relieved.is_empty() {
-            let is_relieved = |host| relieved.binary_search(&host).is_ok();
-            self.share_again(cx, log, record, Phase::Admitted, is_relieved);
-            dropped.extend(relieved.iter().map(|&name| (name, coflow)));
+        for &host in &relieved {
+            cx.tell_member(host, coflow, word.clone());
+            dropped.push((host, coflow));
+        }
+        let is_back = |&host: &HostId| {
+            self.flows_of_lot(host) > 0 && !still_has(&host) && !holdings.is_relieved(host)
+        };
+        let hosts = self
+            .members
+            .iter()
+            .map(|it| it.host)
+            .filter(|_| record.verdict == Some(Verdict::Complete));
+        let changed = BTreeSet::from_iter(hosts.filter(is_back).chain(relieved));
+        if !changed.is_empty() {
+            self.share_again(cx, log, record, Phase::Admitted, |it| changed.contains(&it));
         }
         for (name, ticket) in dropped {
             self.stop_feeding(cx, record, name, ticket);
@@ -585,7 +612,11 @@ impl Crew {
         let is_fed = !view.copy.is_whole && !view.copy.is_retired();
         if let Some(fault) = fault.filter(|_| view.fault.is_none() && is_fed) {
             view.fault = Some(fault.clone());
-            holders.note_setback(cx, name, from, *fault);
+            match std::mem::replace(&mut view.has_failed, true) {
+                // A home is asked again for as long as it refuses, which must not put off the lot's next copy.
+                true => holders.note_failure(cx, name, from, *fault),
+                false => holders.note_setback(cx, name, from, *fault),
+            }
         }
         holders.stirred.insert(name);
     }
@@ -600,7 +631,7 @@ impl Crew {
     ) -> u32 {
         match self.find(host).filter(|_| ticket == self.ticket()) {
             Some(at) => {
-                self.members[at].order(cx, ticket, order);
+                self.members.edit(at).order(cx, ticket, order);
                 self.members[at].serial
             }
             None => self.holders_mut().order(cx, host, ticket, order),

@@ -94,6 +94,22 @@ impl Crew {
         sources.into_iter().filter_map(with_sum).collect()
     }
 
+    /// Has the holders of these flows, by lot, tell their sender the terms that it lacks.
+    pub fn have_terms_told(
+        &self,
+        cx: &mut Context,
+        record: &Record,
+        sender: HostId,
+        lots: BTreeMap<HostId, Vec<FlowId>>,
+    ) {
+        for (lot, flows) in lots {
+            for (holder, ticket) in self.holders_of(cx, record, lot) {
+                let order = ToMember::TellTerms(sender, Run::cover(flows.iter().copied()));
+                cx.tell_member(holder.host, ticket, order);
+            }
+        }
+    }
+
     pub fn on_guesses(&mut self, holder: (HostId, Ticket), question: u64, terms: Vec<Reading>) {
         let mut proofs = self
             .holders

@@ -1,5 +1,7 @@
 //! How each holder of a lot stands, and what clients are told of that.
 
+use std::collections::BTreeSet;
+
 use super::super::Crew;
 use super::CopyView;
 use super::gate::Place;
@@ -253,7 +255,7 @@ impl Crew {
         let owes =
             record.verdict.is_none() && record.wanted_copies() > 1 && !self.is_copied(cx, name);
         if let Some(at) = self.find(name) {
-            let member = &mut self.members[at];
+            let mut member = self.members.edit(at);
             if owes {
                 member.rouse_to_answer(cx);
             }
@@ -302,8 +304,9 @@ impl Crew {
 
     /// The names of the lots, in order.
     pub fn lots<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = HostId> {
-        let members = self.members.iter();
-        (members.filter(|it| it.receives > 0 || record.is_relieved(it.host))).map(|it| it.host)
+        let relieved = record.holdings.iter().flat_map(|it| &it.relieved);
+        let relieved = relieved.filter(|&&host| self.has(host));
+        BTreeSet::from_iter(self.members.receivers().iter().chain(relieved).copied()).into_iter()
     }
 
     pub(in super::super) fn flows_of_lot(&self, name: HostId) -> u32 {

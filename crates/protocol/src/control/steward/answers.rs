@@ -1,0 +1,325 @@
+//! Answers the [held](super::held) calls, from what the keepers have chosen and the members have said.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
+use super::Steward;
+use super::crew::Phase;
+use super::held::{Held, Hold, Place};
+use crate::control::context::{Context, Stewardship};
+use crate::control::message::{Answer, Standing, ToMember};
+use crate::control::record::{self, Record};
+use crate::control::shares::routes::{no_flow, wrong_host};
+use crate::request::{Error, HolderState, Status, Verdict};
+use crate::{FlowId, HostId};
+
+impl Steward {
+    /// Answers the held calls that can be.
+    pub(super) fn answer_held(&mut self, cx: &mut Context) {
+        if self.held.is_empty() {
+            return;
+        }
+        let (woken, seen) = self.wake(cx);
+        cx.count_looks(woken.len() as u64);
+        self.share_with_rejoiners(cx, &woken);
+        let status = OnceCell::new();
+        for place in woken {
+            let mut held = self.held.take(place);
+            let is_chosen = held.write <= self.term.chosen.number;
+            match is_chosen
+                .then(|| self.answer(cx, &mut held, &status))
+                .flatten()
+            {
+                Some(answer) => {
+                    self.note_answer(cx, &held);
+                    cx.answer(held.from, held.call, answer);
+                }
+                None => self.held.put(place, self.cues_of(cx, &held), held),
+            }
+        }
+        self.held.set_seen(seen);
+    }
+
+    /// After a power cut every member asks at once, and one pass over the log serves them all.
+    fn share_with_rejoiners(&mut self, cx: &mut Context, woken: &[Place]) {
+        let chosen = &self.term.chosen;
+        let due = |held: &&Held| matches!(held.hold, Hold::Rejoin) && held.write <= chosen.number;
+        let woken = woken.iter().map(|&place| self.held.get(place));
+        let hosts: BTreeSet<_> = woken.filter(due).map(|held| held.from).collect();
+        if !hosts.is_empty()
+            && let (Some(crew), Some(record)) = (&mut self.crew, &chosen.value)
+        {
+            if record.has_gone_back() {
+                crew.rejoined.edit(|all| all.extend(&hosts));
+            }
+            crew.share_again(cx, &self.term.log, record, Phase::Admitted, |host| {
+                hosts.contains(&host)
+            });
+            crew.share_copies_again(cx, record, |host| hosts.contains(&host));
+        }
+    }
+
+    /// The calls that are answered together share one `status`.
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        held: &mut Held,
+        status: &OnceCell<Status>,
+    ) -> Option<Answer> {
+        if let Hold::Error(error) = &held.hold {
+            return Some(Answer::Error(error.clone()));
+        }
+        let record = self.term.chosen.value.clone()?;
+        let decided = record.verdict.is_some();
+        let awaited = held.awaited.as_ref().filter(|_| !decided);
+        let mut unbound = awaited.map_or(Vec::new(), |it| self.pursue_sums(cx, &record, it));
+        if let Some(after) = &mut held.follows
+            && self.has_news(&record, after)
+        {
+            return Some(self.news(cx, &record, *after));
+        }
+        if let Hold::Loan {
+            borrowing,
+            is_urgent,
+            until,
+        } = &mut held.hold
+            && !record.released
+        {
+            // A client that reads before it seals would wait for ever for flows that it has not moved.
+            let is_rerouted = || record.sparing.is_some() && !self.term.log.reroutes().is_empty();
+            let is_urgent =
+                *is_urgent || (!record.sealed && (record.has_used_spares() || is_rerouted()));
+            if !decided && record.independent.is_none() && !is_urgent {
+                return (*until <= cx.now()).then_some(Answer::Waiting);
+            }
+            // Each flow has its own answer, and the others are lent.
+            let loan = borrowing.profile.map(|it| it.ticket);
+            borrowing.flows.retain(|run| {
+                let bar = self.bar_to_reading(&record, run.first.batch);
+                if let Some((loan, cause)) = loan.zip(bar.clone()) {
+                    cx.tell_member(
+                        held.from,
+                        loan,
+                        ToMember::Lost(run.flows().collect(), cause),
+                    );
+                }
+                bar.is_none()
+            });
+        }
+        if matches!(held.hold, Hold::Status | Hold::Risks)
+            && record.verdict == Some(Verdict::Complete)
+        {
+            let until = cx.now() + 2 * cx.link().patience();
+            let crew = self
+                .crew
+                .as_mut()
+                .filter(|_| matches!(held.hold, Hold::Risks));
+            let since = crew.map_or(0, |it| it.poll_holders(cx, &record));
+            held.hold = Hold::Holders { since, until };
+        }
+        let outcome = match (&mut held.hold, &mut self.crew) {
+            (&mut Hold::Holders { since, until }, Some(crew)) => {
+                (until <= cx.now() || crew.has_heard_all_holders(cx, &record, since))
+                    .then_some(())?;
+                if since > 0 {
+                    let risks = crew.risks(cx, &record, since);
+                    return Some(Answer::Status(Status {
+                        risks,
+                        ..self.status(cx, &record)
+                    }));
+                }
+                Ok(())
+            }
+            (&mut Hold::Added { position, .. }, Some(_))
+                if let log = &self.term.log
+                    && let Some(number) = log.get(position).batch_number()
+                    && log.dropped_at(number).is_some() =>
+            {
+                Err(log.drop_cause(number, record.tip.len)?)
+            }
+            (Hold::Withdrawn { until }, Some(crew)) => {
+                let until = *until.get_or_insert(cx.now() + cx.link().patience());
+                (until <= cx.now() || crew.has_heard_drops(cx)).then_some(Ok(()))?
+            }
+            (
+                Hold::Verdict {
+                    watch: Some(known),
+                    troubled,
+                    ..
+                },
+                Some(crew),
+            ) if !decided && crew.troubles(cx).any(|it| !known.contains(&it)) => {
+                if !std::mem::replace(troubled, true) {
+                    // A deposed steward finds trouble too.
+                    held.write = self.term.touch();
+                    self.term.flush(cx);
+                    return None;
+                }
+                Ok(())
+            }
+            (
+                Hold::Verdict {
+                    until, troubled, ..
+                },
+                _,
+            ) if !decided => {
+                *troubled = false;
+                return (*until <= cx.now()).then_some(Answer::Waiting);
+            }
+            (Hold::Loan { .. } | Hold::Partitions { .. }, _) if record.released => {
+                Err(record::released())
+            }
+            (Hold::Partitions { query, until }, _) => {
+                return match self.partitions.get_or_insert_default().find(
+                    &self.term.log,
+                    &record,
+                    query,
+                ) {
+                    Some(found) => Some(found.map_or_else(Answer::Error, Answer::Columns)),
+                    None => (*until <= cx.now()).then_some(Answer::Waiting),
+                };
+            }
+            (Hold::Loan { borrowing, .. }, Some(crew)) => {
+                let (log, receivers) = (&self.term.log, self.receivers.get_or_insert_default());
+                let lots = receivers.sort(log, record.tip.len, &borrowing.flows);
+                return Some(crew.lend(cx, &record, (held.from, borrowing), lots));
+            }
+            (Hold::Inventory(round), Some(crew)) => {
+                let round = round.get_or_insert_with(|| crew.take_stock(cx, &record));
+                return round.result(cx).map(Answer::Inventory);
+            }
+            (Hold::Progress { until }, Some(crew)) if !decided => {
+                (*until <= cx.now() || crew.has_answered(cx)).then_some(Ok(()))?
+            }
+            (
+                Hold::Added {
+                    position, until, ..
+                },
+                Some(crew),
+            ) if !decided => {
+                let until = *until.get_or_insert(cx.now() + cx.link().patience());
+                let settled = crew.checked(cx) > *position || crew.has_waited(cx, until);
+                let is_ready = settled && crew.fault().is_none() && !crew.seeks_relays();
+                is_ready.then_some(Ok(()))?
+            }
+            (&mut Hold::Dropped(ticket), _) => {
+                let word = match ticket.is_loan_of(record.ticket) {
+                    true => ToMember::Leave,
+                    false => ToMember::Dropped,
+                };
+                cx.tell_member(held.from, ticket, word);
+                Ok(())
+            }
+            (&mut Hold::Debt(question), _) => {
+                cx.tell_member(held.from, record.ticket, ToMember::DebtNoted(question));
+                Ok(())
+            }
+            (Hold::Added { .. }, _) => record.failure().cloned().map_or(Ok(()), Err),
+            (
+                Hold::Locate(..)
+                | Hold::Confirm
+                | Hold::Readings(_)
+                | Hold::Rejoin
+                | Hold::Inventory(_),
+                _,
+            ) if record.released => Err(record::released()),
+            (Hold::Readings(_), _) if !decided => return None,
+            (Hold::Confirm | Hold::Readings(_), Some(crew)) => {
+                crew.confirm(cx, &record, held.from);
+                Ok(())
+            }
+            (Hold::Locate(flow, standing), _) => {
+                let located = self.locate(cx, &record, held.from, *flow, *standing);
+                located.map_err(|it| it.on_spare_if(record.has_used_spares()))
+            }
+            _ => Ok(()),
+        };
+        Some(match (outcome, held.follows) {
+            (Err(error), _) => Answer::Error(error),
+            (Ok(()), Some(after)) => self.news(cx, &record, after),
+            (Ok(()), None) if !unbound.is_empty() => {
+                (!self.waits_for_sums(cx, held, &unbound)).then_some(())?;
+                unbound.sort_by_key(|&host| !cx.link().is_silent(host));
+                Answer::Unbound(self.status(cx, &record), unbound)
+            }
+            (Ok(()), None) => {
+                Answer::Status(status.get_or_init(|| self.status(cx, &record)).clone())
+            }
+        })
+    }
+
+    pub(super) fn status(&self, cx: &Context, record: &Record) -> Status {
+        let mut status = record.status();
+        let lease_ms = record.lease_ms().map_or(0, |_| record.lease.shortest_ms());
+        status.lease_ms = (!record.released).then_some(lease_ms);
+        if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
+            let saved = crew.saved();
+            (status.flows_saved, status.bytes_saved) = (saved.flows.min(status.flows), saved.bytes);
+            status.holdups = crew.holdups(cx);
+            status.troubles = crew.troubles(cx).collect();
+        } else if let Some(crew) = self.crew.as_ref().filter(|_| record.failure().is_none()) {
+            status.risks = crew.risks(cx, record, 0);
+        }
+        status
+    }
+
+    fn locate(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        reader: HostId,
+        flow: FlowId,
+        standing: Standing,
+    ) -> Result<(), Error> {
+        let (log, receivers) = (&self.term.log, self.receivers.get_or_insert_default());
+        if let Some(cause) = log.drop_cause(flow.batch, record.tip.len) {
+            return Err(cause);
+        }
+        let lot = receivers.find(log, record.tip.len, flow);
+        if let Some(cause) = lot.and_then(|_| self.bar_to_reading(record, flow.batch)) {
+            return Err(cause);
+        }
+        match (lot, &mut self.crew) {
+            _ if record.has_gone_back() && standing == Standing::Lacks => {
+                return Err(super::restored::unproven(reader, lot));
+            }
+            (Some(lot), Some(crew))
+                if record.holdings.is_some() && record.verdict == Some(Verdict::Complete) =>
+            {
+                let holders = crew.holdings_of(cx, record, lot);
+                if holders
+                    .iter()
+                    .all(|it| it.host != reader || it.state == HolderState::Blocked)
+                {
+                    let best = holders.iter().min_by_key(|it| it.state);
+                    return Err(wrong_host(flow, best.map_or(lot, |it| it.host)));
+                } else if standing == Standing::Joined {
+                    crew.confirm(cx, record, reader);
+                } else {
+                    crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader);
+                    crew.share_copies_again(cx, record, |host| host == reader);
+                }
+            }
+            (Some(lot), Some(crew)) if record.failure().is_some() && lot != reader => {
+                let (guide, has_copy) = crew.guide(cx, record, (lot, flow), reader);
+                if crew.hides_former_copies(reader, standing) {
+                    crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader)
+                }
+                if !has_copy || standing == Standing::Lacks {
+                    return Err(wrong_host(flow, guide));
+                }
+                crew.share_copies_again(cx, record, |host| host == reader)
+            }
+            (Some(lot), _) if lot != reader => return Err(wrong_host(flow, lot)),
+            (Some(_), Some(crew)) if standing == Standing::Joined => {
+                crew.confirm(cx, record, reader)
+            }
+            (Some(_), Some(crew)) => {
+                crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader)
+            }
+            _ if record.has_gone_back() => return Err(record::gone_back()),
+            _ => return Err(no_flow(flow)),
+        }
+        Ok(())
+    }
+}

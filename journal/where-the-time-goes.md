@@ -1,0 +1,197 @@
+# Where the time goes
+
+**At full size the machines mostly wait, and the tail is a few slow machines.** At the customer's rate the stream took 6.5 times its limit,
+and a first wide stage 45 times, since it was admitted eight times over. [After the first changes](#the-second-run), on calmer machines, they took 4 and 5 times.
+[With spares and sessions made ahead](#the-third-run), the tail of a stream and a wide stage's slow start are gone, and the senders' cores are the limit.
+
+## The question for many machines
+
+On one machine, 200 daemons have a fiftieth of a core each, so nothing there says what limits the target's tier:
+4,000 senders, 200 receivers and 400,000 stages an hour. Where does a stage's time go at that size, when receivers
+have their own cores, links and disks? And does a stage of 4,000 senders with no sessions end, or collapse?
+
+## Method
+
+`scripts/tier` ran [as the manual says](../docs/workloads.md#a-tier-on-many-machines), on the shipped build of afc680dd with
+its steps logged. That is 0.7.0 before any work on speed. Each figure is from one run.
+
+- **Hosts are at full size, and links are not.** 4,050 senders ran on 150 virtual machines, and 200 receivers on 100. Each machine had three
+  EPYC cores, and no daemon had a raised priority. All senders joined within 6.1 s.
+- The machines' network is a tunnel in user space. Between two idle machines TCP got 0.87 Gbps, a 29th of the target's link.
+  So each daemon had `link.gbps = 0.4`. Flows kept their real sizes, of 10 to 100 kB. The least round trip was 1.5 to 1.8 ms, and an idle sync 0.35.
+- **The machines were noisy.** Under load the hypervisor took 12 to 19% of their time on average, and about 60% of the worst ones'.
+- **The limit** of a stage is four hops, two syncs, and its busiest machine's bytes at 0.8 Gbps, with nothing else running. It counts no
+  processor time and no other stage. A daemon paces itself at half that rate, so a stage with one busy receiver cannot get under twice its limit.
+- Clocks were compared with one machine's before and after each run, so a time on another machine is good to about 1 ms.
+- Every byte was read back and was right, but for the first wide stage, which was not read, and the overload below.
+
+## The table
+
+Times are milliseconds from a stage's arrival. A phase's three figures say when half of the stage's hosts had ended it, 90% and the
+last. For a stream they are the median stage's. *Shared* means that a member has its share, and *opened* that a sender has its source.
+
+| | 60,000 an hour: up to 8 senders | 9 to 100 | 101 to 1,000 | One stage of 4,050 by 200 | The same, with no sessions |
+|---|---|---|---|---|---|
+| Stages | 384 | 72 | 15 | 1, of 8.1 GB | 1 |
+| **Mean** | **70** | **358** | **3,635** | **10,353** | **104,600** |
+| Median; slowest 1% | 46; 491 | 249; 2,338 | 2,405; 18,074 | | |
+| **Limit** | **5.2** | **37** | **781** | **1,566** | **2,342** |
+| Mean over the limit | 13 | 9.6 | 4.7 | 6.6 | 45 |
+| The steward has the call | 1.7 | 2.0 | 5.8 | | 20 |
+| Shared | 4, 6, 7 | 5, 10, 21 | 21, 40, 87 | 899, 1,715, 2,158 | 1,705, 4,496, 5,794 |
+| Opened | 5, 6, 6 | 6, 12, 20 | 28, 45, 97 | 1,035, 1,723, 2,163 | 1,803, 4,545, 5,939 |
+| Saved | 28, 31, 31 | 99, 204, 241 | 1,232, 1,400, 2,385 | 7,831, 8,330, 10,316 | 33,105, 34,934, about 104,500 |
+| The steward has all reports | 34 | 242 | 2,391 | 10,321 | |
+| Answered | 46 | 249 | 2,405 | 10,353 | `unavailable` once |
+| Tail, from 90% to the last | 0 | 37 | 985 | 1,986 | 70,000 |
+
+The last column's end is from the verdict's own duration, since the run stopped watching after 45 s. Its *saved* counts each
+receiver's first admission to end. The wide stage with sessions still had none between its steward and the other senders.
+
+Up to the 90% mark, in percent. The first four columns share the cores: *other* is mostly the tunnel. *Queued* is the time in which some
+thread waited for a core, and *disk* the time in which the disk had a request. *Link* is the share of 0.8 Gbps.
+
+| Machines | Daemons | Other | Stolen | Idle | Queued | Disk | Link |
+|---|---|---|---|---|---|---|---|
+| Stream: receivers | 6 | 13 | 13 | 68 | 16 | 28 | 14 |
+| Stream: senders | 10 | 9 | 13 | 68 | 15 | 6 | 9 |
+| Stream: the two machines that were most often last | 9 to 10 | 8 to 11 | 51 to 56 | 27 to 29 | 39 to 41 | 62 to 65 | 14 to 18 |
+| Wide: receivers | 9 | 17 | 17 | 57 | 22 | 42 | 10 |
+| Wide: senders | 20 | 11 | 14 | 55 | 27 | 8 | 7 |
+| Wide: the last five receivers | 11 | 7 to 17 | 45 to 63 | 18 to 27 | 36 to 44 | 65 to 82 | 10 to 15 |
+| No sessions: receivers | 14 | 25 | 16 | 45 | 33 | 51 | 11 |
+| No sessions: senders | 24 | 16 | 16 | 45 | 38 | 4 | 8 |
+
+**Why the last were last: slower machines.** The five receivers that ended the wide stage had 45 to 63% of their time stolen, against
+a mean of 17%. Their bytes were 0.7 to 2.4 times the mean. Four receivers on two such machines were last in 21 stages of the stream.
+
+## Pushed further
+
+| Stages an hour | Offered, of the 80 Gbps that receivers pace | Mean, ms | Median | Slowest 1% | Over the limit | Outcome |
+|---|---|---|---|---|---|---|
+| 60,000, for 30 s | 11 Gbps | 227 | 54 | 3,346 | 6.5 | All 471 complete |
+| 150,000, for 15 s | 20 Gbps | 346 | 104 | 4,715 | 12 | All 613 complete |
+| 400,000, for 15 s | 61 Gbps | Over 2,677 | 250 | Over 79,000 | Over 90 | 1,633 complete, 4 `host_lost`, 32 undecided after 80 s, and 14 unknown |
+
+In the last run one machine of senders gave no record in time, and it led the 14. The failed and the undecided stages all waited for
+senders: hosts that were silent for 60 s, or had not summed their sources. Most were the last to have joined, so probably that machine's,
+but the record does not map them. 69 machines' checks of the bytes stopped at a failed stage that they had not saved. The others' timed out. So **that run's bytes were
+not shown to be right.**
+
+## What the figures say
+
+1. **Between *opened* and *saved* goes half of a small stage, and four fifths or more of the others.** Meanwhile the links are a tenth used and the
+   cores over half idle. So hosts wait for each other. It is not the round trip: with a steady 2 ms and these rates, the simulator runs 1,000 by 40
+   in 1.2 times its ideal, 30 by 10 in 36 ms, and 3 by 2 in 11 ms. The suspect is late hosts. In the wide stage 5% of the grants lapsed and 10% were returned, and 6% of the bytes
+   were counted as lost, though the links carried all but 0.02%. A receiver's window is about ten such flows, and a late sender holds its part of it.
+2. **A sync takes 3.3 ms under load,** against 0.35 idle, and a small stage waits for two. The stream made 900 syncs for each stage, or one for each 100 kB.
+3. **The tail is slow receivers,** and nothing moves work away from them. It is two fifths of a stage of over 100 senders.
+4. **A first wide stage collapses.** Its steward took 5.8 s to reach all members. After 4.6 s all six keepers were asked
+   to take over, and two of them admitted it again, seven times in all, each under a new ticket. Receivers saved 37.6 GB for 8.1. Hosts counted 1.66 million
+   handshakes, which is the least for 810,000 pairs. Then one machine, with over half its time stolen, needed another minute for its last
+   8,000 flows. Its kernel dropped a fifth of the datagrams that reached it, and its tunnel 240,000 that it sent.
+5. **The control plane** is nearly half of a small stage, mostly in hops and the keepers' sync, and under 5% of one with over 100 senders.
+   But a steward with no sessions took 2.2 s to reach 4,050 senders.
+
+So on noisy machines the order of work is: credit that late hosts cannot hold up, spare receivers, and a first stage's sessions and
+admission. On fast links the processors' cost comes first, which these slow links hide: [a stage's](cost-of-a-stage.md), and a byte's.
+
+## The second run
+
+The question: are a first wide stage's repeated admissions gone on real machines, and does setting late senders' credit apart
+end the idle links? Both were only shown in simulation.
+
+The same workloads ran on 66c16899, built without LTO. It has a steward's linear work, drafts that are left alone, larger bundles, and
+[late senders' credit](late-senders.md) set apart. **These were other machines, and calmer:** 3 to 7% of their time was stolen, against 12 to 19%. So the
+gains are not the code's alone. Every byte of all four runs was read back and was right. The limits are the first run's.
+
+| Run | Mean before, ms | After | Over the limit | Median; slowest 1% | Saved: half, 90%, last |
+|---|---|---|---|---|---|
+| 60,000 an hour | 227 | 139 | 4.0 | 32; 2,262 | |
+| Up to 8 senders | 70 | 39 | 7.4 | 27; 171 | 18, 19, 19 |
+| 9 to 100 | 358 | 188 | 5.0 | 104; 1,079 | 62, 84, 96 |
+| 101 to 1,000 | 3,635 | 2,474 | 3.2 | 1,206; 9,871 | 854, 916, 1,189 |
+| 400,000 an hour | Over 2,677 | Over 846 | Over 29 | 78; 23,198 | |
+| One of 4,050 by 200 | 10,353 | 9,246 | 5.9 | | 7,152, 7,181, 9,217 |
+| The same, with no sessions | 104,600 | 11,671 | 5.0 | | 7,982, 8,531, 11,642 |
+
+| Machines, in percent | Daemons | Other | Stolen | Idle | Queued | Disk | Link |
+|---|---|---|---|---|---|---|---|
+| 60,000 an hour: receivers | 7 | 14 | 4 | 76 | 15 | 21 | 14 |
+| 400,000 an hour: receivers | 17 | 32 | 6 | 45 | 40 | 51 | 36 |
+| 400,000 an hour: the busiest receiver's | 21 | 16 | 55 | 8 | 68 | 71 | 11 |
+| Wide: receivers | 14 | 26 | 5 | 56 | 28 | 34 | 12 |
+
+- **The collapse is gone.** The first wide stage was admitted once, and no byte was saved twice. Its receivers' daemons took 1.9 times the CPU of the next stage's, up to the 90% mark.
+- **At 400,000 an hour nothing failed,** but 4 of 1,683 stages ended only after the 55 s that the run watched. One machine, with 55% of its time stolen, was the last in 72 stages. For the median stage of
+  over 100 senders, 90% of the receivers had saved at 2.8 s, and the last at 17.7. **The tail is now five sixths of such a stage,** and only spare receivers can end it.
+- **The wide stage hardly gained, so late senders were not its main cause.** Its steward needed 3.9 s to reach all senders, and at 4.1 s members asked all six keepers to take over. The links peaked at 180 of 800 Mbit/s, and
+  were nearly idle from 5.7 s. Then 90% of the receivers ended between 7.0 and 7.2 s, so they all waited for one thing, which the steps do not name. The last, on a slow machine with 2.9 times the mean bytes, took 2 s more. 7% of the grants lapsed, and 28% were returned.
+- **No case is within twice its limit.** In the way are the tail, a steward's sessions with thousands of senders, and the cause of the wide stage's low rate, which is still unknown.
+
+## The third run
+
+The questions: do sessions with companions and a stable steward end a wide stage's slow start, and do spare receivers end the tail? And how short can suspicion be on busy machines? One machine
+gives 200 daemons a hundredth of a core each, and the simulator has no processors, so neither can say.
+
+The workloads were drawn afresh, and ran once each on cfad0a22 with the change of 5ea6d485, built without LTO. That has [companions](cold-sessions.md), shared suspicion and the first version of spares, but not
+its later restraint in moving slow receivers. **These machines were as noisy as the first run's:** 7 to 15% of their time was stolen. So compare columns with each other, and not with the second run. The limit is counted as before.
+
+| Times in ms | 60,000 an hour | With spares | With spares and deaths | 400,000 an hour, with spares | 4,050 by 200: the first, with spares | A later one, without |
+|---|---|---|---|---|---|---|
+| Stages | 508 | 508 | 508 | 1,715 | 1 | 1 |
+| **Mean** | **216** | **146** | **169** | **Over 1,552** | **10,324** | **9,768** |
+| Median; slowest 1% | 42; 4,319 | 47; 1,321 | 48; 2,471 | 220; over 43,000 | | |
+| **Limit** | **26** | **26** | **26** | **24** | **2,445** | **1,674** |
+| Mean over the limit | 8.4 | 5.7 | 6.6 | Over 64 | 4.2 | 5.8 |
+| Mean, up to 8 senders | 50 | 59 | 55 | 368 | | |
+| 9 to 100 | 418 | 258 | 335 | Over 3,571 | | |
+| Over 100 | 3,789 | 1,971 | 2,456 | Over 25,431 | | |
+| Of those, shared: half, 90%, last | 16, 21, 70 | 16, 22, 185 | | 55, 83, 2,764 | 191, 301, 370 | 205, 596, 773 |
+| Opened | 18, 25, 69 | 18, 24, 73 | | 68, 110, 470 | 221, 347, 548 | 218, 617, 1,216 |
+| Saved | 649, 744, 3,195 | 838, 916, 1,156 | | 7,228, 7,833, 9,583 | 8,828, 8,884, 10,280 | 9,624, 9,700, 9,737 |
+| Tail, from 90% to the last | 2,451 | 240 | | 1,750 | 1,396 | 37 |
+| Moves from live receivers: slow, silent | | 13, 7 | 17, 11 | 255, 156 | 10, 2 | |
+
+| Machines up to the 90%, in percent | Daemons | Other | Stolen | Idle | Queued | Disk | Link |
+|---|---|---|---|---|---|---|---|
+| 60,000 with spares: receivers | 5 | 12 | 9 | 75 | 11 | 13 | 8 |
+| Senders | 8 | 9 | 7 | 76 | 11 | 2 | 6 |
+| 400,000: receivers | 19 | 25 | 15 | 41 | 36 | 39 | 19 |
+| Senders | 35 | 27 | 12 | 26 | 62 | 4 | 13 |
+| The later wide stage: receivers | 11 | 18 | 14 | 57 | 22 | 31 | 9 |
+| Senders | 31 | 23 | 13 | 33 | 53 | 6 | 6 |
+| The busiest senders | 35 | 39 | 19 | 7 | 87 | 10 | 9 |
+
+- **The slow start is gone.** The steward reached all 4,050 senders in 0.4 and 0.8 s, where it took 3.9 and 4.0. The first stage's receivers made 4 handshakes, where they made 784,716. Each stage kept its first steward.
+- **The wide stage still takes as long, because senders' cores are its limit here.** Their daemons spent 1.7 ms for each flow of 10 kB, hints included, and 0.8 in the second run. And 27 share three cores with the tunnel.
+  Every receiver needs a flow from every sender. So the moment at which nearly all receivers end together is when the slowest senders' machine does: in the second run it had delivered nothing before 6.4 s.
+  That is our reading of the steps, which do not time each flow.
+- **Hints about busy senders now add to that load.** In the later wide stage senders sent each other 458 MB of control datagrams, against 329 MB for the flows and shares, and 18 MB in the second run. At 400,000 an hour it was 1.3 GB.
+  It went on for 2 s after the last byte, at a quarter of the senders' cores and as much again in the tunnel. By reading, each change in any host's ailment is urgent news for all, so each host sends notes at its full budget. That is under 3% of a core for one host.
+- **Spares end the tail of a stream,** which was three quarters of a stage of over 100 senders, and is now a fifth. Without them, two receivers on one machine with 60% of its time stolen were last in 22 stages. They cost the smallest stages 9 ms, or that is noise.
+- **Spares do not help in overload.** At 400,000 an hour 34 stages were still running after 45 s, and all that could be asked had completed some minutes later. Moves sent 5% of the bytes again.
+- **Deaths failed no stage.** Four receivers were dead from the start, and two more and 68 senders died in 30 s. The 40 stages that named a dead receiver took 308 ms, for a limit of 52. The 5 that lost one took 1,781 for 191, and the 6 that lost a sender 3,605 for 1,003.
+  Three of the six dead receivers kept one group, so two older coflows then answered `unavailable`.
+- **No case is within twice its limit.** Each daemon paces at half the rate that the limit counts. Beyond that, a flow's datagrams and wake-ups are in the way, and then the hints.
+
+Every byte that was read back was right. That was all of them, but for the two receivers that died in mid-run, and for three machines at 400,000 an hour, whose checks timed out twice.
+
+### How short suspicion can be
+
+Each receivers' machine probed another every 10 ms, outside the daemon. These are the silences of 100 live machines.
+
+| Run | Watched, s | 30 ms or more | 60 | 120 | 250 | 500 |
+|---|---|---|---|---|---|---|
+| 60,000 an hour, three runs | 120 | 5,275 | 430 | 47 | 4 | 0 |
+| 400,000 an hour | 45 | 4,983 | 436 | 41 | 2 | 0 |
+| The two wide stages | 40 | 3,182 | 294 | 19 | 0 | 0 |
+
+**Each doubling of the wait makes false alarms about ten times rarer.** A live machine is silent for 60 ms every 10 to 30 s, for 120 ms every 2 to 4 minutes, and for 250 ms about once an hour. A daemon that is short of cores adds its own delay:
+stewards moved flows from live receivers for silence 7 and 11 times in 508 stages, and 156 times in 1,715. So about 120 ms is the least that pays where a false alarm costs only a stage's bytes at one receiver, and 250 ms where all hosts are told.
+
+## Mistakes
+
+- The first two streams were void. Machines worked out their own start time, and some chose another.
+- The check called an unreadable stage "wrong bytes", and the machines had been given back before anyone looked. The steps show that none of those 69 receivers had saved it. It now prints the stage's status.
+- The third run's first attempt was void too. Machines began before the last senders had joined, and did not know their numbers.
