@@ -2,14 +2,14 @@
 
 One file for each key decision: the problem, the options with their numbers, what failed, and why we
 chose as we did. Figures here are from the time of the decision; [docs/performance.md](../docs/performance.md)
-has the current ones, and [figures/](figures) those that releases up to 0.6.0 published.
+has the current ones.
 
 The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae35d. Later versions are measured against it.
 
 | Area | File | Decision |
 |---|---|---|
 | The whole | [where-the-time-goes.md](where-the-time-goes.md) | The phases, the tail and the limit of the main job, on 4,250 real hosts |
-| | [speed-beside-0.6.0.md](speed-beside-0.6.0.md) | Every run in turn with 0.6.0 and TCP, and each target of speed with its cause |
+| | [speed-beside-0.6.0.md](speed-beside-0.6.0.md) | Six cases in turn with 0.6.0, after the first work on speed |
 | Order | [rank.md](rank.md) | Bottleneck and width; pilot flows where sizes are unknown |
 | | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
 | | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |
@@ -52,10 +52,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [many-flows.md](many-flows.md) | No idle link beside a million flows |
 | | [slow-links.md](slow-links.md) | Fewer wake-ups on slow links, on small machines and when idle |
 | | [short-stages.md](short-stages.md) | Every hop, sync and wake-up of a tiny stage, and why an idle link is no quicker than TCP |
-| | [long-bursts.md](long-bursts.md) | A bulk flow's grant goes as one burst |
-| | [taking-turns.md](taking-turns.md) | What a stage waits for on fast links, and turns on busy cores |
-| | [wide-stages.md](wide-stages.md) | Where a wide stage's time goes |
-| | [cold-sessions.md](cold-sessions.md) | A first stage's sessions |
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
 | | [store-lanes.md](store-lanes.md) | A lane at the disk for short coflows |
 | | [store-reuse.md](store-reuse.md) | Overwriting freed segments safely |
@@ -74,7 +70,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [roster-of-disks.md](roster-of-disks.md) | A start is whole only with every disk on its roster |
 | | [removing-disks.md](removing-disks.md) | Emptying a disk while its host runs |
 | | [old-disks.md](old-disks.md) | What the earliest releases' disks cannot prove, and the safe defaults |
-| | [index-in-pages.md](index-in-pages.md) | A row for each small flow, and writes that wait for no ledger |
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
 | | [source-sums.md](source-sums.md) | Keeping what identifies a complete coflow's bytes as safely as its verdict |
 | | [source-queues.md](source-queues.md) | A line for each disk, so that a slow source delays no other |
@@ -105,8 +100,6 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [sources-in-the-store.md](sources-in-the-store.md) | Why a source that is taken over is a flow from its host to itself |
 | | [cost-of-a-stage.md](cost-of-a-stage.md) | What a stage costs apart from its bytes |
 | | [writes-of-a-stage.md](writes-of-a-stage.md) | A stage's messages and syncs, and why issued IDs still need promises |
-| | [joined-calls.md](joined-calls.md) | An opening that brings a batch, a batch that seals, and why three calls need three rounds |
-| | [targets-of-a-stage.md](targets-of-a-stage.md) | Each target for small stages and blocks: its figure, its cause and the designs tried |
 | | [linear-steward.md](linear-steward.md) | A steward's work in proportion to its coflow |
 | | [duelling-drafts.md](duelling-drafts.md) | A wide draft that its own members ended |
 | | [overload.md](overload.md) | Refusing work by the time that coflows spend in transit |
@@ -127,21 +120,15 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [unclaimed-flows.md](unclaimed-flows.md) | Keeping flows that no host knows |
 | | [tagged-encoding.md](tagged-encoding.md) | CBOR with integer tags for messages and records, and what it costs |
 | | [reroutes.md](reroutes.md) | Hearing of a lost host, and giving its flows to another |
-| | [quiet-stages.md](quiet-stages.md) | Fewer datagrams gain little, and a build by a profile gains a sixth |
 | Faults | [simulated-faults.md](simulated-faults.md) | What the simulator found, and missed |
 | | [mutations.md](mutations.md) | Rules broken on purpose, and the tests that notice |
-| | [random-failures.md](random-failures.md) | Why tests failed at random |
 | | [real-faults.md](real-faults.md) | What real processes found |
 | | [independent-check.md](independent-check.md) | A check written from the promises alone |
-| | [final-check-of-0.7.0.md](final-check-of-0.7.0.md) | What was run last, and what it showed |
 | | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | Why retries outlived a shortage of CPU, and how strain ends that |
 | | [probes-at-scale.md](probes-at-scale.md) | Why real hosts were slower than simulated ones |
 | | [real-runs.md](real-runs.md) | Scaling 4,000 hosts, and changing racks under load |
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
 | | [bugs/](bugs/), [cost-of-the-fixes.md](cost-of-the-fixes.md) | Each bug found since 0.3.0, and what the fixes cost |
-| | [spare-receivers.md](spare-receivers.md) | A steward's own reroutes |
-| | [shared-suspicion.md](shared-suspicion.md) | Hints of who is unfit, and false suspicions on busy cores |
-| | [absentees.md](absentees.md) | A power cut that kills one stable host |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
 | | [defaults.md](defaults.md) | Which defaults were unsafe, and why the rest stay |
 | | [testers.md](testers.md), [changed-tests.md](changed-tests.md) | The testers of 0.6.0 and their finds, and a review of the tests that its fixes changed |
@@ -153,19 +140,12 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [sharing-the-api.md](sharing-the-api.md) | Keeping one client from holding what all need |
 | | [prompt-calls.md](prompt-calls.md) | Serving calls above the lanes, within a ration of CPU |
 | | [operator-tools.md](operator-tools.md) | Installing, watching and maintaining |
-| | [chart-on-kubelets.md](chart-on-kubelets.md) | The chart on real kubelets, and one command for the packages |
-| | [estimate.md](estimate.md) | Forecasting the gain from Spark's event logs |
-| | [explanations.md](explanations.md) | Where a finished stage's time went, and what it costs to know |
 | | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
 | | [spark-width.md](spark-width.md), [spark-bad-hosts.md](spark-bad-hosts.md) | Wide stages and small blocks, and going round a bad host |
 | | [spark-keeping.md](spark-keeping.md) | Keeping Spark's map outputs on other hosts, and the automatic default |
 | | [exact-values-in-python.md](exact-values-in-python.md) | Which types are joined, and how an empty partition gets its columns |
 | | [pieces-of-tables.md](pieces-of-tables.md) | Splitting any table, trimming dictionaries and views, and Dask on a full disk |
 | | [python-shuffle.md](python-shuffle.md) | The Python client, the shuffle class and the Dask plug-in: no HTTP library, asyncio by threads, small pieces, and two missed targets |
-| | [streaming-exchange.md](streaming-exchange.md) | A shuffle that is read while its maps run |
-| | [exchange-speed.md](exchange-speed.md) | `Exchange` and `keep_bytes` beside Flight: the roofline, the canvass, and the misses |
-| | [spark-unrepeatable-maps.md](spark-unrepeatable-maps.md) | Keeping the Spark maps that could change |
-| | [spark-overhead.md](spark-overhead.md) | What the plugin costs a job that loses nothing |
 | Tools | [simulated-figures.md](simulated-figures.md) | The simulated results on fresh seeds, against 0.1.0, and what got worse |
 | | [simulator-speed.md](simulator-speed.md) | Sharding the simulator |
 | | [relay-timing.md](relay-timing.md) | How the fabric keeps time |
@@ -176,4 +156,3 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [earlier-figures.md](earlier-figures.md) | Real figures against TCP and of the data path, up to 0.4.0 |
 | | [ci-time.md](ci-time.md) | Fitting every check into two cores, and three tests that failed by chance |
 | | [cluster-cleanup.md](cluster-cleanup.md) | Leaving nothing behind |
-| | [simulated-tier.md](simulated-tier.md) | The target's tier, simulated |

@@ -25,7 +25,7 @@
 The hold ends after 0.5 s, since a source can be terabytes on a cold disk. Its digests then follow, and a write before they do fails it.
 The sender stores the sum, in the note that used to be stored once the flows were delivered. A source with a sum needs no note of its mounts.
 
-**Cost.** Every source is read a second time, and hashed. One that does not fit the page cache is read twice from its disk. A call takes as long as its senders need for that, up to 0.5 s more than before. [The figures](figures/tcp.md#what-060-costs) are of all fixes together.
+**Cost.** Every source is read a second time, and hashed. One that does not fit the page cache is read twice from its disk. A call takes as long as its senders need for that, up to 0.5 s more than before. [The figures](../docs/performance/tcp.md#what-060-costs) are of all fixes together.
 
 ## A missed call
 
@@ -57,4 +57,4 @@ So whatever refuses it refuses every missed call, and only a call that waits rul
 
 ## The first timing
 
-At 681e08ad, in turn with 0.5.0, `fast` had means of 150.3, 60.5 and 55.3 ms against 511.5, 54.2 and 46.7, and `blocks` 44.6, 51.6 and 52.3 against 42.7, 41.7 and 42.3. [The manual](figures/tcp.md#what-060-costs) has the later runs.
+At 681e08ad, in turn with 0.5.0, `fast` had means of 150.3, 60.5 and 55.3 ms against 511.5, 54.2 and 46.7, and `blocks` 44.6, 51.6 and 52.3 against 42.7, 41.7 and 42.3. [The manual](../docs/performance/tcp.md#what-060-costs) has the later runs.

@@ -289,7 +289,7 @@ The price is that a host which dies while it is behind is given up later, by its
 from 90 to 150 s, the daemons and the fabric get 5% of the CPU that they would have
 used, while stages keep arriving. All limits have their defaults.
 
-![Goodput, control traffic and CPU over time, starved and not. The starved minute is shaded](figures/overload.svg)
+![Goodput, control traffic and CPU over time, starved and not. The starved minute is shaded](../docs/performance/overload.svg)
 
 | Seconds | Goodput a host | Unstarved | Control traffic a host | Cores a machine | Unstarved | Threads waiting for a core |
 |---|---|---|---|---|---|---|

@@ -157,4 +157,4 @@ An *ask* is a flow's offer before it has had credit, or its last grant. A bundle
 
 Those for later bytes never wait. However much others spend, one of those that wait may go in the link's time for 100 kB, or for 16 kB while others spend far beyond the budget.
 
-The budget does not hold back the control plane's messages, or the first offers of many senders that are in different coflows or in an open one. [performance/scale.md](figures/scale.md#what-can-pass-1) has what can pass 1%.
+The budget does not hold back the control plane's messages, or the first offers of many senders that are in different coflows or in an open one. [performance/scale.md](../docs/performance/scale.md#what-can-pass-1) has what can pass 1%.

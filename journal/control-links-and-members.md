@@ -115,7 +115,7 @@ fail the coflow instead of refusing it, so that was left.
 ## 50,000 coflows on real daemons, in 0.3.0
 
 These figures are **real**, unscaled: daemons on one busy, shared 32-core virtual machine, with real syncs,
-a configured link of 50 Gbps and no fabric. [scale.md](figures/scale.md) has the simulated ones, with the
+a configured link of 50 Gbps and no fabric. [scale.md](../docs/performance/scale.md) has the simulated ones, with the
 links under load.
 
     tagflow bench --only live-ids --mtu 9000 --runs 1

@@ -198,7 +198,7 @@ Real runs at d54ade5, on a machine whose cores were often taken away, from the s
 
 ## All six cases
 
-[The manual](figures/tcp.md#what-060-costs) has the runs of 560c8e27. `hundred` paid most: its stages took 58% longer, and its gain over TCP went from 1.38 to 1.03. We did not look for the cause, and suspect the second read of each source.
+[The manual](../docs/performance/tcp.md#what-060-costs) has the runs of 560c8e27. `hundred` paid most: its stages took 58% longer, and its gain over TCP went from 1.38 to 1.03. We did not look for the cause, and suspect the second read of each source.
 `disk` gained nothing under either release, where an earlier harness had given 1.16. An earlier comparison, of 200035f5 on seed 1 and without link-time optimisation, gave this:
 
 | Figure | 0.5.0 | 0.6.0 | Ratio of medians |

@@ -27,4 +27,4 @@ A dead steward's draft now holds its members' room for up to 24 s, where it was 
 ## What is left
 
 Once the record is written, a member can still have a busy steward replaced. That sends every share again and no byte. At full size members asked for that after 4.1 s, and all 200 receivers then idled for about 1.5 s.
-A keeper that hears the steward itself could send such a member back too. It must still give way for one that is really cut off, before the steward blames it. [That has since been built](cold-sessions.md#a-draft-that-still-ended).
+A keeper that hears the steward itself could send such a member back too. It must still give way for one that is really cut off, before the steward blames it.

@@ -1,7 +1,7 @@
 # Real figures up to 0.5.0
 
 These tables were the manual's until 0.5.0, which changed the engine's threads, the path of small flows and the store. Most have not been measured since.
-All are of real daemons with default settings and encryption on, with every byte checked. The manual has [today's](figures/tcp.md).
+All are of real daemons with default settings and encryption on, with every byte checked. The manual has [today's](../docs/performance/tcp.md).
 
 ## Stage times against TCP
 
@@ -169,7 +169,7 @@ can idle the link for eight bursts' time, which is 4 ms at 1 Gbps.
 
 ### Against 0.2.0
 
-The two releases in turn, on 6 to 20 cores of a busy Zen 5 virtual machine, with seeds 901 to 903. The named cases are those of [tcp.md](figures/tcp.md), with `pod` cut to 5 s, `beside` to 8 s, and `shelf` to 6 s and 12 hosts.
+The two releases in turn, on 6 to 20 cores of a busy Zen 5 virtual machine, with seeds 901 to 903. The named cases are those of [tcp.md](../docs/performance/tcp.md), with `pod` cut to 5 s, `beside` to 8 s, and `shelf` to 6 s and 12 hosts.
 Each figure is the later release's over 0.2.0's, so less is better: the median, and in brackets the worst. [The journal](slow-links.md#the-last-check-against-020) has each run.
 
 | | Mean stage time | p99 | CPU |
@@ -200,7 +200,7 @@ In `beside` the other traffic takes a fifth less time than beside 0.2.0.
 | Serving after a crash, ms | 425 (305-433) |
 
 The bulk peaks and the crash are from `--runs 1`, three times, on 8 cores of a busy machine. A host that has been read in the last minute adds up to 64 MiB of
-[frames kept for readers](../docs/storage.md#memory). Memory grows with the flows that
+[frames kept for readers](../docs/storage.md#reading). Memory grows with the flows that
 a host holds, so several times as many pass 256 MiB. The index takes 32 bytes an extent, which is about
 330 MB for a terabyte of interleaved flows.
 

@@ -1,6 +1,6 @@
 # Measuring the fleet's targets
 
-Several targets had only been simulated, or run for seconds. [The page](figures/fleet.md) has the results, all of fb0e8485. The simulated rows are of ae6609c8 or a little earlier, with no racks and no handshakes.
+Several targets had only been simulated, or run for seconds. [The page](../docs/performance/fleet.md) has the results, all of fb0e8485. The simulated rows are of ae6609c8 or a little earlier, with no racks and no handshakes.
 
 ## 800 daemons
 

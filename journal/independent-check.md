@@ -3,7 +3,7 @@
 The simulator's checkers and the replay share a history format, and a reading of the promises, with
 the code that they test. `checks/` was written without reading any of that code: from the promises
 and the user documents, through the HTTP API alone. Current results are in
-[docs/performance/faults.md](figures/faults.md).
+[docs/performance/faults.md](../docs/performance/faults.md).
 
 ## A refetch hides a loss
 

@@ -66,7 +66,7 @@ Headers and the slack in the grants' pace take 1% of each link, which costs abou
 offer and the verdict take about five round trips. The rest is the round trip in which a receiver learns that its sender
 is busy. Covering that needs a queue as long as the path, and a standard queue holds 1.3 ms.
 
-[The current figures](figures/order.md#long-round-trips) are from a seed that was used for none of this.
+[The current figures](../docs/performance/order.md#long-round-trips) are from a seed that was used for none of this.
 
 ## What the constants trade, in 0.5.0
 

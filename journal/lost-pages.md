@@ -103,9 +103,3 @@ A sum is taken only when the protocol asks. Coflows that take sums get the threa
 ## Lines
 
 The daemon's `source/` went from 6,117 lines to 6,039, tests aside. The dating took about 600 with it. The two new proofs, the sums on request and the split of `measure.rs` put most of that back.
-
-## A script that relied on a slow answer
-
-`failed_writeback_is_taken_by_another` gave wrong bytes on Btrfs once hosts shared their suspicions. Its call to a paused sender had taken 1.26 to 1.49 s, and now took as little as 0.65 s. The writeback then failed, and the sender woke, within the call's first second, which A8 assumes away: there a hole looks like a sparse file's.
-The window is no wider than it was. The script now waits until 1.25 s after its call.
-`power_cut_changes_unsynced_source` did the same in two of its cases: its paused receiver used to hold the call up, and the cut, the new mount and the restart now all fitted in that second. It waits likewise.

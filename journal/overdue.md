@@ -64,7 +64,7 @@ hall in racks of 40 at 4:1 the mean was the same on three seeds, and 0.3% higher
 
 ## What is left
 
-The goal is that no stage takes over twice its time under fair sharing. [A few do](figures/order.md#the-worst-stage), of two kinds:
+The goal is that no stage takes over twice its time under fair sharing. [A few do](../docs/performance/order.md#the-worst-stage), of two kinds:
 
 - **Stages of a few milliseconds.** They are first in the order, and wait in the network's queues at each of seven hops. So they do under `fair`, by other luck: the worst took 5 ms there, having met no queue.
 - **Wide stages of 100 to 250 ms** that fair sharing hardly slows, since it serves flows and they have forty on each link. Their width ranks them behind narrow stages of up to four times their length.
@@ -129,7 +129,7 @@ the two counts shared the wait, and the stage fell overdue up to twice as late. 
 |---|---|---|
 | Not at all | 20.4, 21.1, 25.8 s | |
 | Until the coflow has an eighth of its host's link | 13.3, 14.0, 14.4 s | Two tests fail: a pinned mean rises 6%, and 50 equal stages take too long |
-| **Until its host moves that much** | [Figures](figures/order.md#beside-a-saturating-load) | They pass |
+| **Until its host moves that much** | [Figures](../docs/performance/order.md#beside-a-saturating-load) | They pass |
 
 A host that moves other coflows already credits this one with a share of them, so the second rule counted twice.
 

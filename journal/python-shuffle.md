@@ -5,7 +5,7 @@
 A trial of b0b15fdf as a new user found no wrong answer, but much work. The page's first snippet was silent for 30 s beside a running local cluster. A PyArrow join needed 27 lines for
 index files and flow numbers, and 18 more for two recoveries. A read of 500 MiB took 1,000 MiB. The targets were:
 
-| Target | Result ([figures](figures/python.md)) |
+| Target | Result ([figures](../docs/performance/python.md)) |
 |---|---|
 | Dask 1.3 times sooner than P2P on idle links | Met: 1.5 and 1.6. One join in three lost, at 0.95 |
 | Its short queries twice as soon on congested links | Met between two Dask clusters, at 2.2. Within one, the medians give 2.1, but two runs of three were under 2 |

@@ -128,7 +128,7 @@ gave back as much as it gained:
 A regression over 746 runs with 16 margins and exponents drawn at random found no setting worth more than 0.4%. One run
 varies by 0.8% with any small change, so single sweeps had shown several gains of 0.5% that were not there.
 
-[The current figures](figures/order.md#uneven-stages-and-links) are from seeds that were used for none of this.
+[The current figures](../docs/performance/order.md#uneven-stages-and-links) are from seeds that were used for none of this.
 
 ## What the constants trade, in 0.5.0
 

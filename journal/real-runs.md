@@ -1,6 +1,6 @@
 # Real runs: choices, mistakes and earlier figures
 
-Today's figures are in [scale.md](figures/scale.md#real-runs) and [faults.md](figures/faults.md#a-rack-is-cut-off).
+Today's figures are in [scale.md](../docs/performance/scale.md#real-runs) and [faults.md](../docs/performance/faults.md#a-rack-is-cut-off).
 
 ## How far to scale the links at 4,000 hosts
 
@@ -214,7 +214,7 @@ Scaling costs gain. At 5 Mbit/s the average flow has 13 kB and a datagram takes 
 keep their size. A session with a peer is a pair of keys, and holds no socket.
 
 All 4,000 hosts take 61 such machines, and fill up to 90% of the busiest one. [The journal](real-runs.md#4000-hosts-under-030) has that run, whose workload came from
-another generator. [faults.md](figures/faults.md#overload) shows what happens when CPU runs out. On many machines the report's `longest_wait_ms` overstates the wait, since each sees a stage advance
+another generator. [faults.md](../docs/performance/faults.md#overload) shows what happens when CPU runs out. On many machines the report's `longest_wait_ms` overstates the wait, since each sees a stage advance
 only on its own hosts.
 
 ## Racks in 0.3.0

@@ -142,7 +142,7 @@ While the limit holds a host back, every event scans up to 128 waiting flows for
 In racks of four, flows last about one round, so what a host used says little of the next. The rack's traffic swings between a tenth and twice the limit, and the queue holds half a round. That
 is most of the 1.6 times Sincronia there. Shorter rounds made it worse. Charging each host for its mates' actual bytes, every millisecond, is untried.
 
-[The simulated figures](figures/order.md#a-shared-core) are from seeds that no choice was made by.
+[The simulated figures](../docs/performance/order.md#a-shared-core) are from seeds that no choice was made by.
 
 ## What the constants trade, in 0.5.0
 
@@ -188,9 +188,9 @@ The script holds each figure to a bound, and marks those that are out of it, whi
 | Views 50 ms stale, over 400 stages active | Mean over that with fresh ones | 1.02 | **1.13** |
 | 1,000 coflows at once | The longest wait | | 308 ms |
 
-The first row is harder than `rack`, on which control [stays under 1%](figures/simulated.md#control-traffic).
+The first row is harder than `rack`, on which control [stays under 1%](../docs/performance.md#control-traffic).
 
-These are **real**, at 1 Gbps: the medians of three or five runs of each [case](../tools/lab/README.md#tagflow-links), with queues of 1, 5 and 20 ms.
+These are **real**, at 1 Gbps: the medians of three or five runs of each [case](../docs/versus-tcp.md#tagflow-links), with queues of 1, 5 and 20 ms.
 
 | Case | Tagflow's share | The greedy cubic flow's | The same beside cubic |
 |---|---|---|---|

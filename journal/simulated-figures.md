@@ -95,7 +95,7 @@ its real units. Shares are those of the worst host, direction and 10 s.
 | All on one host | 65 s | 0.16% | 0.59% | 0.33% | 2.9% |
 | All on one host | 20 s | 0.38% | 0.81% | 0.56% | 3.1% |
 
-[scale.md](figures/scale.md#50000-live-coflows) has the same load on real daemons, with
+[scale.md](../docs/performance/scale.md#50000-live-coflows) has the same load on real daemons, with
 their memory.
 
 ### The wait bound
@@ -129,7 +129,7 @@ in a run without faults. Killing and pausing give the same figures.
 | 48 at 100 Mbps | 2 | 27 | 1.02x | 1.03x |
 | 400 at 1 Gbps | 4 | 527 | 1.00x | 1.00x |
 
-[faults.md](figures/faults.md) has both tests on real processes.
+[faults.md](../docs/performance/faults.md) has both tests on real processes.
 
 ### A stage of a million flows
 

@@ -112,7 +112,7 @@ We did not build a count of each tenant's bytes across the rack. It would even t
 
 ## The default
 
-Shares cost the mean 9 to 27% with two tenants, and 66 to 78% with sixteen ([figures](figures/order.md#tenants)). With a tenant for each stage, this is
+Shares cost the mean 9 to 27% with two tenants, and 66 to 78% with sixteen ([figures](../docs/performance/order.md#tenants)). With a tenant for each stage, this is
 fair sharing between coflows, which is what Tagflow exists to beat. So tenants have no weight by default, and count as one. A team that
 splits its stages then still gains, but its victims fall [overdue](overdue.md). That bound is in shares of coflows, so it weakens with the number of pieces that are under way at once.
 

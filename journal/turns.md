@@ -114,5 +114,5 @@ A committed profile would give `cargo build` the gain too. That was not done: it
 ## What is left
 
 1. Fewer passes and syncs. Each costs 50 to 150 µs of cold code whichever thread runs it, and only the protocol can leave one out.
-2. `packaging/optimize` with fat LTO: see [quiet-stages.md](quiet-stages.md).
+2. `packaging/optimize` with fat LTO, timed at full size. If it gains as much, `packaging/build` and the container should use it.
 3. Separate machines. There no other daemon warms the cache and idle cores sleep more deeply, so both a wake-up and a pass may cost more.

@@ -2,7 +2,6 @@
 
 **At full size the machines mostly wait, and the tail is a few slow machines.** At the customer's rate the stream took 6.5 times its limit,
 and a first wide stage 45 times, since it was admitted eight times over. [After the first changes](#the-second-run), on calmer machines, they took 4 and 5 times.
-[With spares and sessions made ahead](#the-third-run), the tail of a stream and a wide stage's slow start are gone, and the senders' cores are the limit.
 
 ## The question for many machines
 
@@ -129,69 +128,7 @@ gains are not the code's alone. Every byte of all four runs was read back and wa
   were nearly idle from 5.7 s. Then 90% of the receivers ended between 7.0 and 7.2 s, so they all waited for one thing, which the steps do not name. The last, on a slow machine with 2.9 times the mean bytes, took 2 s more. 7% of the grants lapsed, and 28% were returned.
 - **No case is within twice its limit.** In the way are the tail, a steward's sessions with thousands of senders, and the cause of the wide stage's low rate, which is still unknown.
 
-## The third run
-
-The questions: do sessions with companions and a stable steward end a wide stage's slow start, and do spare receivers end the tail? And how short can suspicion be on busy machines? One machine
-gives 200 daemons a hundredth of a core each, and the simulator has no processors, so neither can say.
-
-The workloads were drawn afresh, and ran once each on cfad0a22 with the change of 5ea6d485, built without LTO. That has [companions](cold-sessions.md), shared suspicion and the first version of spares, but not
-its later restraint in moving slow receivers. **These machines were as noisy as the first run's:** 7 to 15% of their time was stolen. So compare columns with each other, and not with the second run. The limit is counted as before.
-
-| Times in ms | 60,000 an hour | With spares | With spares and deaths | 400,000 an hour, with spares | 4,050 by 200: the first, with spares | A later one, without |
-|---|---|---|---|---|---|---|
-| Stages | 508 | 508 | 508 | 1,715 | 1 | 1 |
-| **Mean** | **216** | **146** | **169** | **Over 1,552** | **10,324** | **9,768** |
-| Median; slowest 1% | 42; 4,319 | 47; 1,321 | 48; 2,471 | 220; over 43,000 | | |
-| **Limit** | **26** | **26** | **26** | **24** | **2,445** | **1,674** |
-| Mean over the limit | 8.4 | 5.7 | 6.6 | Over 64 | 4.2 | 5.8 |
-| Mean, up to 8 senders | 50 | 59 | 55 | 368 | | |
-| 9 to 100 | 418 | 258 | 335 | Over 3,571 | | |
-| Over 100 | 3,789 | 1,971 | 2,456 | Over 25,431 | | |
-| Of those, shared: half, 90%, last | 16, 21, 70 | 16, 22, 185 | | 55, 83, 2,764 | 191, 301, 370 | 205, 596, 773 |
-| Opened | 18, 25, 69 | 18, 24, 73 | | 68, 110, 470 | 221, 347, 548 | 218, 617, 1,216 |
-| Saved | 649, 744, 3,195 | 838, 916, 1,156 | | 7,228, 7,833, 9,583 | 8,828, 8,884, 10,280 | 9,624, 9,700, 9,737 |
-| Tail, from 90% to the last | 2,451 | 240 | | 1,750 | 1,396 | 37 |
-| Moves from live receivers: slow, silent | | 13, 7 | 17, 11 | 255, 156 | 10, 2 | |
-
-| Machines up to the 90%, in percent | Daemons | Other | Stolen | Idle | Queued | Disk | Link |
-|---|---|---|---|---|---|---|---|
-| 60,000 with spares: receivers | 5 | 12 | 9 | 75 | 11 | 13 | 8 |
-| Senders | 8 | 9 | 7 | 76 | 11 | 2 | 6 |
-| 400,000: receivers | 19 | 25 | 15 | 41 | 36 | 39 | 19 |
-| Senders | 35 | 27 | 12 | 26 | 62 | 4 | 13 |
-| The later wide stage: receivers | 11 | 18 | 14 | 57 | 22 | 31 | 9 |
-| Senders | 31 | 23 | 13 | 33 | 53 | 6 | 6 |
-| The busiest senders | 35 | 39 | 19 | 7 | 87 | 10 | 9 |
-
-- **The slow start is gone.** The steward reached all 4,050 senders in 0.4 and 0.8 s, where it took 3.9 and 4.0. The first stage's receivers made 4 handshakes, where they made 784,716. Each stage kept its first steward.
-- **The wide stage still takes as long, because senders' cores are its limit here.** Their daemons spent 1.7 ms for each flow of 10 kB, hints included, and 0.8 in the second run. And 27 share three cores with the tunnel.
-  Every receiver needs a flow from every sender. So the moment at which nearly all receivers end together is when the slowest senders' machine does: in the second run it had delivered nothing before 6.4 s.
-  That is our reading of the steps, which do not time each flow.
-- **Hints about busy senders now add to that load.** In the later wide stage senders sent each other 458 MB of control datagrams, against 329 MB for the flows and shares, and 18 MB in the second run. At 400,000 an hour it was 1.3 GB.
-  It went on for 2 s after the last byte, at a quarter of the senders' cores and as much again in the tunnel. By reading, each change in any host's ailment is urgent news for all, so each host sends notes at its full budget. That is under 3% of a core for one host.
-- **Spares end the tail of a stream,** which was three quarters of a stage of over 100 senders, and is now a fifth. Without them, two receivers on one machine with 60% of its time stolen were last in 22 stages. They cost the smallest stages 9 ms, or that is noise.
-- **Spares do not help in overload.** At 400,000 an hour 34 stages were still running after 45 s, and all that could be asked had completed some minutes later. Moves sent 5% of the bytes again.
-- **Deaths failed no stage.** Four receivers were dead from the start, and two more and 68 senders died in 30 s. The 40 stages that named a dead receiver took 308 ms, for a limit of 52. The 5 that lost one took 1,781 for 191, and the 6 that lost a sender 3,605 for 1,003.
-  Three of the six dead receivers kept one group, so two older coflows then answered `unavailable`.
-- **No case is within twice its limit.** Each daemon paces at half the rate that the limit counts. Beyond that, a flow's datagrams and wake-ups are in the way, and then the hints.
-
-Every byte that was read back was right. That was all of them, but for the two receivers that died in mid-run, and for three machines at 400,000 an hour, whose checks timed out twice.
-
-### How short suspicion can be
-
-Each receivers' machine probed another every 10 ms, outside the daemon. These are the silences of 100 live machines.
-
-| Run | Watched, s | 30 ms or more | 60 | 120 | 250 | 500 |
-|---|---|---|---|---|---|---|
-| 60,000 an hour, three runs | 120 | 5,275 | 430 | 47 | 4 | 0 |
-| 400,000 an hour | 45 | 4,983 | 436 | 41 | 2 | 0 |
-| The two wide stages | 40 | 3,182 | 294 | 19 | 0 | 0 |
-
-**Each doubling of the wait makes false alarms about ten times rarer.** A live machine is silent for 60 ms every 10 to 30 s, for 120 ms every 2 to 4 minutes, and for 250 ms about once an hour. A daemon that is short of cores adds its own delay:
-stewards moved flows from live receivers for silence 7 and 11 times in 508 stages, and 156 times in 1,715. So about 120 ms is the least that pays where a false alarm costs only a stage's bytes at one receiver, and 250 ms where all hosts are told.
-
 ## Mistakes
 
 - The first two streams were void. Machines worked out their own start time, and some chose another.
 - The check called an unreadable stage "wrong bytes", and the machines had been given back before anyone looked. The steps show that none of those 69 receivers had saved it. It now prints the stage's status.
-- The third run's first attempt was void too. Machines began before the last senders had joined, and did not know their numbers.

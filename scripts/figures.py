@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the tables of simulated figures in docs/performance.md and journal/figures/."""
+"""Prints the tables of simulated figures in docs/performance.md and docs/performance/."""
 
 import argparse
 import itertools

@@ -2,7 +2,7 @@
 """Checks what any change to the transport must keep, and fails if a figure is out of its bound.
 
 The checks are simulated, unless --real runs those that need TCP or a kernel. Those need root.
-journal/figures/order.md has the figures.
+docs/performance/order.md has the figures.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Simulates the extreme cases of journal/figures/scale.md, and prints their figures."""
+"""Simulates the extreme cases of docs/performance/scale.md, and prints their figures."""
 
 import argparse
 import json

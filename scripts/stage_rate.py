@@ -3,7 +3,7 @@
 
 A stage has two flows of 16 kB among four hosts. It is waited for, read, checked and released, and
 one that is refused is not offered again. At the end a sample of the IDs must still be complete, or
-expired. journal/figures/fleet.md has the figures.
+expired. docs/performance/fleet.md has the figures.
 """
 
 import argparse

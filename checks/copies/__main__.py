@@ -104,9 +104,7 @@ def main() -> None:
         (root := data / "in/sources").mkdir(parents=True)
         fleet = Fleet(args.binary, data, root)
         client = Client([fleet.api(host) for host in HOSTS], recorder)
-        # Releases before 0.7.0 refuse the field.
-        work = Work(client, root, may_have_spares=not args.upgrade_to)
-        faults = Faults(fleet, work, kinds, args.seed)
+        faults = Faults(fleet, Work(client, root), kinds, args.seed)
         try:
             for host in HOSTS:
                 faults.boot(host)

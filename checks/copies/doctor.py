@@ -113,13 +113,6 @@ def forge(name: str, record: Record) -> None:
             loser |= {"state": "failed", "cause": {"code": "source_changed"}}
         case "a batch is refused":
             batched.of("add")[-1].answer = {"code": "conflict"}
-        case "moves_go_to_spares":
-            copied.manifest.pop("spares", None)
-            verdict["moved"] = [{"from": 0, "to": 1, "why": "silent", "flows": 1}]
-        case "spares_take_over":
-            record.faults.clear()
-            copied.manifest["spares"] = "stable"
-            verdict |= {"state": "failed", "failure": {"code": "host_lost", "host": 0}}
         case "everything_ends":
             read.broken = True
         case "hosts_settle":

@@ -32,8 +32,6 @@ class History:
             if (status := call.answer.get("status", call.answer)).get("state")
             in ("complete", "failed")
         ]
-        statuses = [(call, call.answer.get("status", call.answer)) for call in calls]
-        self.moved = [(call, it) for call, of in statuses for it in of.get("moved", [])]
         self.given_up = min((call.start for call in self.of("release")), default=inf)
         self.released = min(self.given_up, self.first_lapse())
         self.follows = [call for call in self.of("follow") if call.http == 200]
@@ -92,11 +90,8 @@ class History:
     def hosts(self, flow: Flow, side: str) -> set[int]:
         """The flow's sender or receiver, and any stand-ins for that."""
         hosts = {self.flows[flow]["from" if side == "senders" else "to"]}
-        spared = {(it["from"], it["to"]) for _, it in self.moved if side == "receivers"}
-        for call in [*self.of("reroute"), None]:
-            for _ in spared:
-                hosts |= {to for old, to in spared if old in hosts}
-            moves = call.request.get(side, []) if call else []
+        for call in self.of("reroute"):
+            moves = call.request.get(side, [])
             hosts |= {move["to"] for move in moves if move["from"] in hosts}
         return hosts
 
@@ -161,9 +156,6 @@ class History:
             case "draining":
                 faults = self.faults(since - self.record.host_timeout, by)
                 return any(it.how in MOVES and host in it.hosts for it in faults)
-            case "conflict":
-                has_left = any(it["from"] == host for _, it in self.moved)
-                return has_left and "cannot go back" in cause["message"]
             case "bad_manifest":
                 names = (f"host {it} has left" for it in self.leavers(by))
                 return any(name in cause["message"] for name in names)

@@ -21,17 +21,10 @@ def content(data: bytes) -> list[int | str]:
 
 
 class Job:
-    def __init__(
-        self, client: Client, root: Path, rng: random.Random, may_have_spares: bool
-    ) -> None:
+    def __init__(self, client: Client, root: Path, rng: random.Random) -> None:
         self.client, self.root, self.rng = client, root, rng
         self.id = client.issue()
         self.copies = 1
-        # What its submission says of spare receivers.
-        self.spares: Json = {}
-        if may_have_spares and rng.random() < 0.5:
-            listed = rng.sample(client.hosts, rng.randint(0, 3))
-            self.spares = {"spares": rng.choice(["stable", listed])}
         # By batch, each flow's hosts and content, and the files that they are in.
         self.batches: dict[int, list[Json]] = {}
         self.files: dict[int, list[Path]] = {}
@@ -45,9 +38,6 @@ class Job:
     ) -> Call:
         call = Call(op, self.any_host(), self.id, batch, body or {}, query=query)
         return self.client.settle(call)
-
-    def submit(self, body: Json) -> Call:
-        return self.ask("submit", 0, body | self.spares)
 
     def any_host(self) -> int:
         return self.rng.choice(self.client.hosts)

@@ -220,31 +220,6 @@ def failures_have_causes(history: History) -> Findings:
             yield call, f"nothing explains {cause}"
 
 
-def moves_go_to_spares(history: History) -> Findings:
-    """A host that the manifest names may get the flows that it never had."""
-    spares = history.manifest.get("spares", [])
-    named = {flow["to"] for flow in history.flows.values()}
-    for call, move in history.moved:
-        if not spares or (spares != "stable" and move["to"] not in {*spares, *named}):
-            yield call, f"its spares are {spares}, and it has moved {move}"
-
-
-def spares_take_over(history: History) -> Findings:
-    """One host that is down, and has no source of the coflow, leaves others to stand in for it."""
-    if history.manifest.get("spares") != "stable" or history.manifest.get(
-        "independent"
-    ):
-        return
-    senders = {it for flow in history.flows for it in history.hosts(flow, "senders")}
-    for call, status in history.verdicts:
-        cause = status.get("failure", {})
-        faults = history.faults(history.calls[0].start, call.end)
-        is_alone = all(it.kind != "cut" and len(it.hosts) == 1 for it in faults)
-        is_only_fault = is_alone and not any(senders & {*it.hosts} for it in faults)
-        if cause.get("code") == "host_lost" and is_only_fault:
-            yield call, f"it has spares, and failed with {cause}"
-
-
 def everything_ends(history: History) -> Findings:
     is_admitted = any(call.http == 200 for call in history.of("submit"))
     is_sealed = history.of("seal") or not history.manifest.get("open")
@@ -316,8 +291,6 @@ COFLOW_RULES: list[Callable[[History], Findings]] = [
     one_attempt_is_kept,
     dropped_is_not_read,
     failures_have_causes,
-    moves_go_to_spares,
-    spares_take_over,
     everything_ends,
 ]
 RECORD_RULES: list[Callable[[Record], Findings]] = [
@@ -346,9 +319,6 @@ def report(record: Record) -> int:
     for name, words in {
         "verdicts": (it.verdicts[0][1]["state"] for it in histories if it.verdicts),
         "batches": (event["state"] for it in histories for event in it.events),
-        "spares used": (
-            why for it in histories for why in {m["why"] for _, m in it.moved}
-        ),
         "errors": (call.code for call in record.calls if call.code),
         "faults": (fault.how for fault in record.faults),
     }.items():

@@ -31,7 +31,7 @@ def conclude(job: Job) -> bool:
 
 def whole(job: Job) -> bool:
     job.copies = job.rng.choice([1, 2, 2])
-    job.submit(write_any(job, 0, 12) | {"copies": job.copies})
+    job.ask("submit", 0, write_any(job, 0, 12) | {"copies": job.copies})
     job.kept.add(0)
     return conclude(job)
 
@@ -40,14 +40,14 @@ def held(job: Job) -> bool:
     """Its lease is far shorter than its stay on the shelf."""
     job.copies = job.rng.choice([1, 2])
     terms = {"copies": job.copies, "lease_ms": 2000}
-    job.submit(write_any(job, 0, 4) | terms)
+    job.ask("submit", 0, write_any(job, 0, 4) | terms)
     job.hold()
     job.kept.add(0)
     return conclude(job)
 
 
 def add_batches(job: Job, most: int) -> bool:
-    if job.submit({"open": True, "copies": job.copies}).http != 200:
+    if job.ask("submit", 0, {"open": True, "copies": job.copies}).http != 200:
         return False
     for batch in range(job.rng.randint(1, most)):
         if job.ask("add", batch, write_any(job, batch, 4)).http == 200:
@@ -77,7 +77,7 @@ def cancelled(job: Job) -> bool:
 
 
 def open_independent(job: Job) -> bool:
-    return job.submit({"open": True, "independent": True}).http == 200
+    return job.ask("submit", 0, {"open": True, "independent": True}).http == 200
 
 
 def follow_to_verdict(job: Job, news: Json) -> bool:

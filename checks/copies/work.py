@@ -28,16 +28,14 @@ class Shelf:
 
 
 class Work:
-    def __init__(self, client: Client, root: Path, may_have_spares: bool) -> None:
-        self.may_have_spares = may_have_spares
+    def __init__(self, client: Client, root: Path) -> None:
         self.client, self.root, self.over = client, root, threading.Event()
         self.complete, self.cancelled = Shelf(32), Shelf(8)
         self.unreleased: set[Job] = set()
 
     def run(self, rng: random.Random) -> None:
         while not self.over.wait(rng.uniform(0, 0.1)):
-            own_rng = random.Random(rng.random())
-            job = Job(self.client, self.root, own_rng, self.may_have_spares)
+            job = Job(self.client, self.root, random.Random(rng.random()))
             self.unreleased.add(job)
             spare: Job | None = job
             if rng.choice(STORIES)(job):

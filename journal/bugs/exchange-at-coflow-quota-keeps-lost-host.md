@@ -17,5 +17,3 @@
 **Why the room is still unknown.** A trial of the real size does not help: the steward can refuse it for the quota before the stand-in is asked. No call gives a tenant another host's free space. A fix needs one, or a reroute that can be refused without failing its coflow.
 
 **A lead that did not repeat.** A trial was said to have raised `SourceMissingError` on starved cores. It names a batch that a sealed shuffle can never get, so it could fail as it is admitted. But `_trial.ask` returns such a refusal, and 1,600 trials on one core were all admitted: on open and complete shuffles, half of them while daemons were paused at random.
-
-**Closed since.** At the limit, the receiver that [is said to have](../shared-suspicion.md) the most room is now taken first, and `exchange_at_quota_picks_full_stand_in` passes.

@@ -19,5 +19,3 @@ A fix needs a call that gives a tenant another host's room, or a batch that can 
 **Elsewhere.** The trial of a [lost host's stand-in](exchange-fails-on-full-stand-in.md) stays. Only the owner makes it, one at a time, and for the bytes that it then moves there. The trial for a drain is empty.
 
 **Tests.** `python/exchange_room_trials_fail_their_own_shuffle.py` and `python/exchange_room_trials_fail_other_jobs.py`. `python/exchange_fails_for_room_after_brief_pause.py` is expected to fail.
-
-**Closed since.** Hosts now [tell each other their room](../shared-suspicion.md), which reserves nothing. A map takes each partition to be its own piece times the maps, and passes over heirs that it would not fit. That is a guess from a hint, so a first map that is far below the average can still choose a full one. The script now passes.

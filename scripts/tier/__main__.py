@@ -8,8 +8,7 @@ import random
 import sys
 from pathlib import Path
 
-from . import losses, workload
-from .losses import Losses
+from . import workload
 from .machine import Machine, read_places, start
 from .report import Report
 from .run import Run
@@ -27,7 +26,6 @@ def parse() -> argparse.Namespace:
     )
     parser.add_argument("--home", type=Path, help="for its data, the same on each")
     parser.add_argument("--tagflow", default="tagflow")
-    parser.add_argument("--losses", type=Path, help="what `losses` has printed")
     add = parser.add_subparsers(dest="command", required=True).add_parser
 
     add("addresses", help="print the receivers' addresses, for `tagflow init`")
@@ -36,11 +34,7 @@ def parse() -> argparse.Namespace:
     stream.add_argument("--seconds", type=float, default=20)
     wide = add("wide", help="print a workload of one stage on all hosts")
     wide.add_argument("--flow-bytes", type=int, default=10_000)
-    lose = add("losses", help="print hosts to kill, and when")
-    for name in ("--dead-receivers", "--receivers", "--senders"):
-        lose.add_argument(name, type=int, default=0)
-    lose.add_argument("--seconds", type=float, default=20)
-    for command in (stream, wide, lose):
+    for command in (stream, wide):
         command.add_argument("--seed", type=int, required=True)
     add("found", help="start the receivers").add_argument("cluster", type=Path)
     join = add("join", help="start the senders")
@@ -56,7 +50,6 @@ def parse() -> argparse.Namespace:
     for command in (run, check, release):
         command.add_argument("start_at", type=int, help="in Unix seconds")
     run.add_argument("--seconds", type=float, required=True, help="how long to wait")
-    run.add_argument("--spares", action="store_true", help="allow any stable host")
     report.add_argument("records", type=Path, nargs="+")
     report.add_argument("--machine-gbps", type=float, required=True)
     return parser.parse_args()
@@ -69,10 +62,9 @@ async def act(args: argparse.Namespace, machine: Machine) -> None:
         return await start(
             machine.join(args.token, args.gbps, args.datagram_bytes), args.tagflow
         )
-    lost = Losses.read(machine.places, args.losses)
-    run = Run(machine, workload.read(args.workload), args.start_at, lost)
+    run = Run(machine, workload.read(args.workload), args.start_at)
     if args.command == "run":
-        record = json.dumps(await run.drive(args.seconds, args.spares))
+        record = json.dumps(await run.drive(args.seconds))
         sys.stdout.buffer.write(gzip.compress(record.encode()))
     else:
         await (run.check() if args.command == "check" else run.release())
@@ -94,19 +86,9 @@ def main() -> None:
         )
         for line in [{"hosts": len(places), "link_gbps": 25}, *stages]:
             print(json.dumps(line))
-    elif args.command == "losses":
-        counts = args.dead_receivers, args.receivers, args.senders
-        for loss in losses.draw(places, counts, args.seconds, args.seed):
-            print(*loss)
     elif args.command == "report":
         whole = workload.read(args.workload)
-        Report(
-            places,
-            whole,
-            Losses.read(places, args.losses),
-            args.records,
-            args.machine_gbps,
-        ).print()
+        Report(places, whole, args.records, args.machine_gbps).print()
     else:
         asyncio.run(act(args, Machine(args.machine, places, args.home)))
 

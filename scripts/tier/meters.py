@@ -1,6 +1,5 @@
 """What a machine does meanwhile, how fast its disk syncs, and how its clock differs from the first machine's."""
 
-import contextlib
 import os
 import socket
 import statistics
@@ -10,7 +9,6 @@ import time
 from pathlib import Path
 
 CLOCK_PORT = 7399
-PROBE_SECONDS = 0.01
 # After the time, a sample has these running totals. All but the last two are seconds.
 TOTALS = ("daemons", "busy", "stolen", "queued", "disk", "bytes_in", "bytes_out")
 
@@ -74,19 +72,3 @@ def compare_clock(address: str) -> tuple[float, float, float]:
             readings.append((now, theirs - (sent + now) / 2, now - sent))
             time.sleep(0.03)
     return min(readings, key=lambda reading: reading[2])
-
-
-def silences(address: str, end: float) -> list[int]:
-    """Probes a machine until then. Returns how many milliseconds the answers paused, each time that they did.
-    It counts probes, so its own machine's pauses do not add to that."""
-    gaps, unanswered = [], 0
-    with socket.socket(type=socket.SOCK_DGRAM) as client:
-        client.settimeout(PROBE_SECONDS)
-        while time.time() < end:
-            client.sendto(bytes(8), (address, CLOCK_PORT))
-            with contextlib.suppress(TimeoutError):
-                while client.recv(16):
-                    gaps.append(round(1000 * PROBE_SECONDS * unanswered))
-                    unanswered = 0
-            unanswered += 1
-    return [it for it in gaps if it >= 3000 * PROBE_SECONDS]

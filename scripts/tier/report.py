@@ -9,13 +9,11 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from .losses import Losses
 from .machine import Place
 from .meters import TOTALS
 from .workload import Json, Stage
 
 PHASES = ("Asked", "Shared", "Opened", "Saved", "Reported", "Answered")
-SILENCES_MS = (30, 60, 120, 250, 500, 1000)
 WIDTHS = ((1, 8), (9, 100), (101, 1000), (1001, 100_000))
 
 
@@ -44,7 +42,6 @@ def common_ms(record: Json, moment: float) -> float:
 class Report:
     places: list[Place]
     stages: list[Stage]
-    losses: Losses
     paths: list[Path]
     machine_gbps: float
 
@@ -99,10 +96,7 @@ class Report:
                 yield f"{min(widths)} to {max(widths)} senders", stages
 
     def totals(self) -> Iterator[list[object]]:
-        by_loss = defaultdict(list)
-        for stage in self.stages if self.losses.at_ms else []:
-            by_loss[self.losses.of(stage, self.took_ms(stage))].append(stage)
-        for name, stages in [*self.classes(), *by_loss.items(), ("All", self.stages)]:
+        for name, stages in [*self.classes(), ("All", self.stages)]:
             took = [self.took_ms(it) for it in stages]
             mean, limit = (
                 statistics.mean(took),
@@ -158,15 +152,6 @@ class Report:
         print(
             f"A round trip takes {self.trip_ms:.2f} ms, and a sync {self.sync_ms:.2f}"
         )
-        moves = Counter(
-            (why, "dead" if host in self.losses.at_ms else "live")
-            for call in self.calls.values()
-            for host, why, _ in call["moved"]
-        )
-        print(f"Moves from receivers: {dict(moves)}")
-        gaps = [it for record in self.records.values() for it in record["silences"]]
-        counts = {ms: sum(it >= ms for it in gaps) for ms in SILENCES_MS}
-        print(f"Silences of a receivers' machine, of at least so many ms: {counts}")
         head = ["Stages", "Count", "Mean, ms", "Median", "p99", "Limit", "Mean over it"]
         table(head, self.totals())
         head = ["Stages", "Phase", "Half, ms", "90%", "Last", "Last, p99"]
@@ -205,7 +190,7 @@ class Report:
             times = self.times[stage.number, "Saved"]
             order = sorted(times, key=times.__getitem__, reverse=True)
             for host in order[: 5 if len(self.stages) == 1 else len(order) > 8]:
-                total = dict(zip(stage.receivers, stage.totals)).get(host, 0)
+                total = stage.totals[stage.receivers.index(host)]
                 loads[host].append(total / statistics.mean(stage.totals))
         for host in sorted(loads, key=lambda it: -len(loads[it]))[:5]:
             use = self.use(self.places[host].machine, until_ms)

@@ -4,17 +4,14 @@ import asyncio
 import json
 import os
 import re
-import signal
 import struct
 import time
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from datetime import datetime
-from math import inf
 
 from . import meters
-from .losses import Losses
-from .machine import Daemon, Machine, Refused
+from .machine import Machine, Refused
 from .workload import Json, Stage, pool
 
 SAMPLE_SECONDS = 0.1
@@ -32,8 +29,6 @@ class Run:
     machine: Machine
     stages: list[Stage]
     start_at: int
-    losses: Losses
-    numbers: list[int] = field(default_factory=list)
 
     def url(self, stage: Stage) -> str:
         return f"/v1/coflows/{stage.coflow(self.start_at)}"
@@ -45,7 +40,7 @@ class Run:
         return f"{self.machine.root}/{self.start_at}/{stage.number}-{row}"
 
     def write_indexes(self) -> None:
-        (self.machine.root / str(self.start_at)).mkdir(exist_ok=True)
+        (self.machine.root / str(self.start_at)).mkdir()
         for stage in self.stages:
             for row, sender in enumerate(stage.senders):
                 if sender in self.machine.daemons:
@@ -54,12 +49,12 @@ class Run:
                         file.write(struct.pack(f">{len(offsets)}Q", *offsets))
         os.sync()
 
-    def manifest(self, stage: Stage, has_spares: bool) -> bytes:
+    def manifest(self, stage: Stage, numbers: list[int]) -> bytes:
         rows = [stage.offsets(row) for row in range(len(stage.senders))]
         ends = [sum(column) for column in zip(*rows)]
         senders = [
             {
-                "host": self.numbers[self.losses.named(stage, sender)],
+                "host": numbers[sender],
                 "path": f"{self.machine.root}/pool",
                 "index": self.index_path(stage, row),
                 "bytes": rows[row][-1] - rows[row][0],
@@ -67,117 +62,66 @@ class Run:
             for row, sender in enumerate(stage.senders)
         ]
         receivers = [
-            {"host": self.numbers[receiver], "bytes": ends[column + 1] - ends[column]}
+            {"host": numbers[receiver], "bytes": ends[column + 1] - ends[column]}
             for column, receiver in enumerate(stage.receivers)
         ]
         shuffle = {"senders": senders, "receivers": receivers}
-        spares = {"spares": "stable"} if has_spares else {}
-        return json.dumps({"shuffles": [shuffle], **spares}).encode()
+        return json.dumps({"shuffles": [shuffle]}).encode()
 
     async def submit(self, stage: Stage, manifest: bytes, end: float) -> Json:
-        """Repeats its call and reroutes lost senders, as a client should, until it has a verdict or the run ends."""
+        """Repeats the call, as a client should, until it has a verdict or the run ends."""
         await sleep_until(self.start_at + stage.arrival_ms / 1000)
-        daemon, called = self.machine.daemons[self.losses.client(stage)], time.time()
-        outcome, refusals, known = "running", [], set[str]()
-        route, body, answer = self.url(stage), manifest, Json()
+        daemon, called = self.machine.daemons[stage.senders[0]], time.time()
+        outcome, refusals = "running", []
         while outcome == "running" and (left := end - time.time()) > 0:
-            query = f"?wait_ms={int(1000 * left)}"
-            if self.losses.at_ms:
-                query += "&until=trouble" + "&known=" * bool(known) + ",".join(known)
+            route = f"{self.url(stage)}?wait_ms={int(1000 * left)}"
             try:
-                method = "PUT" if body else "GET"
-                answer = json.loads(await daemon.call(method, route + query, body))
-                outcome = str(answer.get("failure", answer["state"]))
-                route, body = self.url(stage), b""
+                status = json.loads(await daemon.call("PUT", route, manifest))
+                outcome = str(status.get("failure", status["state"]))
             except Refused as refusal:
-                answer = json.loads(str(refusal))
-                if answer["code"] == "decided":
-                    route, body = self.url(stage), b""
-                elif answer["code"] not in ("unavailable", "overloaded"):
-                    outcome = answer["code"]
-                elif not answer.get("troubles"):
-                    refusals.append(answer["message"])
-                    await asyncio.sleep(answer.get("retry_after_ms", 100) / 1000)
-            if moves := self.moves(answer.get("troubles", []), known):
-                route = f"{self.url(stage)}/reroutes/{len(known)}"
-                body = json.dumps({"senders": moves}).encode()
+                problem = json.loads(str(refusal))
+                refusals.append(problem["message"])
+                if problem["code"] not in ("unavailable", "overloaded"):
+                    outcome = problem["code"]
+                await asyncio.sleep(problem.get("retry_after_ms", 100) / 1000)
         return {
             "stage": stage.number,
             "called": called,
             "answered": time.time(),
             "outcome": outcome,
             "refusals": refusals,
-            "moved": [
-                [self.numbers.index(it["from"]), it["why"], it["flows"]]
-                for it in answer.get("moved", [])
-            ],
         }
-
-    def moves(self, troubles: list[Json], known: set[str]) -> list[Json]:
-        """Only a sender that is to be killed has a stand-in."""
-        moves = []
-        for trouble in troubles:
-            name, old = f"{trouble['kind']}:{trouble['host']}", trouble["host"]
-            host = self.numbers.index(old)
-            is_sender = not self.machine.places[host].is_stable
-            if name not in known and is_sender and host in self.losses.at_ms:
-                to = self.numbers[self.losses.stand_in(host)]
-                moves.append({"from": old, "to": to})
-            known.add(name)
-        return moves
-
-    async def kill(self, host: int, pid: int) -> None:
-        await sleep_until(self.start_at + self.losses.at_ms[host] / 1000)
-        os.kill(pid, signal.SIGKILL)
-
-    def survivors(self) -> list[Daemon]:
-        daemons = self.machine.daemons.items()
-        return [it for host, it in daemons if host not in self.losses.at_ms]
 
     async def counters(self) -> Counter[str]:
         totals: Counter[str] = Counter()
-        for daemon in self.survivors():
+        for daemon in self.machine.daemons.values():
             page = (await daemon.call("GET", "/metrics")).decode()
             for name, value in re.findall(r"(?m)^tagflow_(\w+)_total (\S+)$", page):
                 totals[name] += int(float(value) * (1000 if "seconds" in name else 1))
         return totals
 
-    async def drive(self, seconds: float, has_spares: bool) -> Json:
+    async def drive(self, seconds: float) -> Json:
         machine, end = self.machine, self.start_at + seconds
-        hosts = {it.machine: it.address.rpartition(":")[0] for it in machine.places}
-        clock = hosts[0]
-        meters.serve_clock(hosts[machine.number])
+        first = next(it for it in machine.places if it.machine == 0)
+        clock = first.address.rpartition(":")[0]
+        if machine.number == 0:
+            meters.serve_clock(clock)
         self.write_indexes()
-        self.numbers = await machine.host_numbers()
-        manifests = [(it, self.manifest(it, has_spares)) for it in self.led_here()]
-        pids = [(await it.get("/v1/host"))["pid"] for it in self.survivors()]
-        kills = [
-            self.kill(host, (await it.get("/v1/host"))["pid"])
-            for host, it in machine.daemons.items()
-            if host in self.losses.at_ms
-        ]
+        numbers = await machine.host_numbers()
+        manifests = [(it, self.manifest(it, numbers)) for it in self.led_here()]
+        pids = [(await it.get("/v1/host"))["pid"] for it in machine.daemons.values()]
         before, sync = await self.counters(), meters.sync_seconds(machine.home)
         await sleep_until(self.start_at - CLOCK_SECONDS)
-        killing = asyncio.gather(*kills)
-        clocks = [await asyncio.to_thread(meters.compare_clock, clock)]
+        clocks = [meters.compare_clock(clock)]
         calls = asyncio.gather(*(self.submit(*it, end) for it in manifests))
         await sleep_until(self.start_at - SAMPLE_SECONDS)
         samples = []
-        # Clients on the senders' machines would hold the probes up.
-        receiving = sorted({it.machine for it in machine.places if it.is_stable})
-        probes = asyncio.gather(
-            *(
-                asyncio.to_thread(meters.silences, hosts[receiving[at - 1]], end)
-                for at, number in enumerate(receiving)
-                if number == machine.number
-            )
-        )
         while time.time() < end:
             samples.append(meters.sample(pids))
             await asyncio.sleep(SAMPLE_SECONDS)
         clocks.append(meters.compare_clock(clock))
         counters = await self.counters() - before
-        await asyncio.gather(sleep_until(end + CLOCK_SECONDS), killing)
+        await sleep_until(end + CLOCK_SECONDS)
         return {
             "machine": machine.number,
             "start_at": self.start_at,
@@ -185,7 +129,6 @@ class Run:
             "sync_seconds": sync,
             "clocks": clocks,
             "samples": samples,
-            "silences": [it for gaps in await probes for it in gaps],
             "counters": counters,
             "calls": await calls,
             "steps": self.steps(),
@@ -209,47 +152,29 @@ class Run:
 
     async def check(self) -> None:
         """Reads every flow that this machine has received, and compares every byte."""
-        source, checked, faults = pool(), 0, []
+        source, checked = pool(), 0
         for stage in self.stages:
-            # A receiver that dies after a verdict takes the only copies with it.
-            mine = [
-                it
-                for it in stage.receivers
-                if it in self.machine.daemons
-                and self.losses.at_ms.get(it, -inf) <= stage.arrival_ms
-            ]
+            mine = [it for it in stage.receivers if it in self.machine.daemons]
             rows = [stage.offsets(row) for row in range(len(stage.senders)) if mine]
             for receiver in mine:
                 column, stride = stage.receivers.index(receiver), len(stage.receivers)
                 flows = {"index": column, "count": len(rows), "stride": stride}
-                got = await self.read(stage, receiver, flows)
+                got = await self.machine.daemons[receiver].call(
+                    "POST",
+                    f"{self.url(stage)}/read",
+                    json.dumps({"flows": [flows]}).encode(),
+                )
                 wanted = b"".join(
                     FRAME.pack(0, row * stride + column, at[column + 1] - at[column])
                     + source[at[column] : at[column + 1]]
                     for row, at in enumerate(rows)
                 )
-                if got == wanted:
-                    checked += len(got) - FRAME.size * len(rows)
-                else:
-                    faults.append(f"stage {stage.number} on {receiver}: {got[:300]!r}")
+                if got != wanted:
+                    status = await self.machine.daemons[receiver].get(self.url(stage))
+                    raise RuntimeError(f"{receiver} lacks the right bytes of {status}")
+                checked += len(got) - FRAME.size * len(rows)
         print(f"{checked} bytes are right")
-        if faults:
-            raise SystemExit(f"{len(faults)} reads failed, such as {faults[0]}")
-
-    async def read(self, stage: Stage, receiver: int, flows: Json) -> bytes:
-        """The frames, or else the refusal."""
-        daemon, route = self.machine.daemons[receiver], f"{self.url(stage)}/read"
-        if receiver in self.losses.at_ms:
-            daemon, route = self.survivors()[0], f"{route}?anywhere=true"
-        try:
-            return await daemon.call(
-                "POST", route, json.dumps({"flows": [flows]}).encode()
-            )
-        except Refused as refusal:
-            return str(refusal).encode()
 
     async def release(self) -> None:
         for stage in self.led_here():
-            await self.machine.daemons[self.losses.client(stage)].call(
-                "DELETE", self.url(stage)
-            )
+            await self.machine.daemons[stage.senders[0]].call("DELETE", self.url(stage))

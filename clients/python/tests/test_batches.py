@@ -2,7 +2,6 @@
 
 import struct
 
-import numpy as np
 import pytest
 from tagflow import (
     ConflictError,
@@ -89,13 +88,3 @@ def test_what_a_host_has_taken_over_is_sent_like_a_file(cluster):
     assert [cluster.client(n + 1).read(coflow, n) for n in (0, 1)] == [b"ab", b"cde"]
     client.release(coflow)
     client.release(kept)
-
-
-def test_any_plain_buffer_is_kept_with_its_bytes_in_order(cluster):
-    client, numbers = cluster.client(0), np.arange(600_000).reshape(3, -1)
-    buffers = [numbers, numbers.T, numbers[0, ::3], numbers[:0], numbers[0, 0, ...]]
-    coflow = client.open(client.new_id(), independent=True).id
-    for batch, buffer in enumerate(buffers):
-        client.keep_bytes(coflow, batch, buffer)
-        assert client.read(coflow, 0, batch=batch) == buffer.tobytes()
-    client.release(coflow)

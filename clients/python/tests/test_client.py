@@ -76,17 +76,6 @@ def test_a_submission_or_a_seal_can_wait_for_its_verdict(cluster: Cluster) -> No
     assert client.seal(coflow, wait=60).state == "complete"
 
 
-def test_an_opening_can_add_and_an_add_can_seal(cluster: Cluster) -> None:
-    client, coflow = cluster.client(0), new_id()
-    flows = [Flow(0, 1, source(cluster, 3_000)[0])]
-    status = client.open(coflow, flows)
-    assert (status.state, status.flows) == ("open", 1)
-    with pytest.raises(RefusedError, match="only with seal"):
-        client.add(coflow, 1, flows, wait=60)
-    status = client.add(coflow, 1, flows, seal=True, wait=60)
-    assert (status.state, status.flows_saved) == ("complete", 2)
-
-
 def test_refusals_and_failures_name_their_cause(cluster: Cluster) -> None:
     client, coflow = cluster.client(0), new_id()
     with pytest.raises(RefusedError, match="absent.*source_missing"):

@@ -278,22 +278,6 @@ def test_dask_shuffles_by_itself_while_a_worker_has_no_daemon(cluster, client, e
     assert "no daemon answers" in event["fallback"]
 
 
-def test_a_daemon_that_is_cut_off_is_left_out_until_it_is_back(cluster, client, events):
-    @contextmanager
-    def cut():
-        cluster.run("partition", 2)
-        try:
-            yield
-            until(lambda: None in hosts(client))
-        finally:
-            cluster.run("heal")
-
-    disturbed(client, "map", cut)
-    assert any("fallback" in event for event in events())
-    until(lambda: hosts(client) == {1, 2, 3})
-    until(lambda: all(len(Client(host=n).hosts(available=True)) == 4 for n in range(4)))
-
-
 def test_a_map_on_a_full_disk_has_another_shuffles_copies_freed(client, events):
     go = distributed.Event()
 

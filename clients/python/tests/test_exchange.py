@@ -20,16 +20,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from conftest import PROGRAM
-from tagflow import (
-    Client,
-    Exchange,
-    MapsLostError,
-    Move,
-    RefusedError,
-    ReleasedError,
-    _ipc,
-    _spool,
-)
+from tagflow import Client, Exchange, MapsLostError, Move, ReleasedError, _ipc, _spool
 from tagflow.arrow import split
 from test_client import PACKAGE
 from test_hold import until
@@ -59,7 +50,6 @@ def without(cluster, host):
         yield
     finally:
         cluster.run("restart", host)
-        until(lambda: host in Client().hosts(available=True))
 
 
 def test_the_pages_programs_run_as_written(cluster):
@@ -197,17 +187,6 @@ def test_finish_names_the_maps_of_a_lost_host(cluster):
             check(shuffle, pieces(0), pieces(1, 1))
 
 
-def test_so_it_does_if_the_host_has_only_just_died(cluster):
-    with Exchange(1, 4, hosts=range(4)) as shuffle:
-        written = [shuffle.via(Client(host=3)).write(0, pieces(0))]
-        until(lambda: Client().status(shuffle.coflow).flows_saved == 4)
-        with without(cluster, 3):
-            with pytest.raises(MapsLostError):
-                shuffle.finish(written)
-            shuffle.finish([shuffle.write(0, pieces(0, 1))])
-            check(shuffle, pieces(0, 1))
-
-
 def test_run_goes_on_without_a_host_that_mapped_and_was_to_reduce(cluster):
     tries, is_dead = Counter(), threading.Event()
 
@@ -322,23 +301,6 @@ def test_a_draining_host_gets_no_partition(cluster):
             check(shuffle, pieces(0), pieces(1))
     finally:
         subprocess.run([*drain, "--cancel"], check=True)
-
-
-def test_a_canvass_gives_only_hosts_that_take_new_coflows(cluster):
-    def willing(hosts):
-        return Client()._call("GET", f"/v1/canvass?hosts={hosts}", 60)
-
-    drain = [PROGRAM, "drain", "--socket", cluster.run("socket", 3)]
-    until(lambda: willing("0,1,3,77") == [0, 1, 3])
-    try:
-        subprocess.run(drain, check=True)
-        assert willing("3") == []
-        until(lambda: willing("0,1,3") == [0, 1])
-    finally:
-        subprocess.run([*drain, "--cancel"], check=True)
-    for hosts in "", "a", ",".join("0" * 65):
-        with pytest.raises(RefusedError, match="1 to 64 hosts"):
-            willing(hosts)
 
 
 def test_a_stand_in_is_found_though_the_idlest_host_has_had_the_flows(cluster):

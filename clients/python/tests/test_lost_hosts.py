@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from conftest import PROGRAM
-from tagflow import Client, DrainingError, Exchange, MapsLostError, _lost
+from tagflow import Client, DrainingError, Exchange, MapsLostError
 from test_exchange import check, pieces, without
 from test_hold import until
 
@@ -49,16 +49,3 @@ def test_a_map_on_a_draining_host_is_refused_and_fails_nothing(cluster):
             check(shuffle, pieces(0))
     finally:
         subprocess.run([*drain, "--cancel"], check=True)
-
-
-@pytest.mark.parametrize(
-    "room, dealt",
-    [
-        ({}, [1, 2, 1, 2, 1]),
-        ({0: 999, 1: 30, 2: 20}, [1, 2, 1, 2, 1]),
-        ({0: 999, 1: 19, 2: None}, [1, 2, 2, 2, 2]),
-        ({0: 15, 1: 20, 2: 10, 4: 12, 5: None}, [1, 2, 1, 0, 4]),
-    ],
-)
-def test_other_hosts_get_only_the_partitions_that_fit_no_receiver(room, dealt):
-    assert _lost.deal([1, 2, 3, 3, 3], [10] * 5, {1, 2}, room) == dealt

@@ -50,8 +50,6 @@ pub struct HostInfo {
     /// Limits of the machine that the daemon has met and is working around.
     pub warnings: Vec<String>,
     pub counters: Counters,
-    /// Only operators and monitors are told of tenants other than their own.
-    pub tenants: Vec<TenantTraffic>,
     /// The best-ranked coflows with flows to send, in order.
     pub uplink: Vec<Queued>,
     /// The best-ranked coflows with flows to receive, in order.
@@ -88,14 +86,6 @@ pub struct Counters {
     pub longest_wait_ms: f64,
 }
 
-/// A tenant's flow bytes to and from other hosts since the daemon started. Repeats do not count.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct TenantTraffic {
-    pub tenant: String,
-    pub bytes_sent: u64,
-    pub bytes_received: u64,
-}
-
 /// One coflow's place in a link's queue.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Queued {
@@ -104,9 +94,6 @@ pub struct Queued {
     /// Only operators are told it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub label: Option<String>,
-    /// The same.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub tenant: Option<String>,
     pub ticket: Ticket,
     /// Higher goes first.
     #[serde(default)]
@@ -144,12 +131,6 @@ pub struct Peer {
     pub host: HostId,
     /// Its UDP address, as `ip:port`.
     pub address: String,
-    /// With `available`, about how many more bytes it could take. It is absent until the host has said.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub room: Option<u64>,
-    /// With `available`, whether it has held up a coflow in the last few seconds.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub slow: bool,
 }
 
 /// Whether the daemon can read what lies under its roots.

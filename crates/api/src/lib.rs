@@ -8,7 +8,6 @@ mod digest;
 mod disk;
 mod endpoint;
 mod error;
-mod explanation;
 mod fleet;
 pub mod frame;
 mod host;
@@ -17,7 +16,6 @@ mod manifest;
 mod membership;
 mod read;
 mod reroute;
-mod spares;
 mod status;
 
 use std::fmt::{self, Write};
@@ -28,14 +26,12 @@ pub use digest::Digest;
 pub use disk::{Disk, DiskState};
 pub use endpoint::Endpoint;
 pub use error::{Code, Error, Problem};
-pub use explanation::*;
 pub use fleet::*;
 pub use host::*;
 pub use manifest::*;
 pub use membership::*;
 pub use read::{FlowReader, FlowsReader, Position};
 pub use reroute::*;
-pub use spares::*;
 pub use status::*;
 
 /// A coflow's name: a version 7 UUID that the client has before it submits, so that any call can be repeated.

@@ -18,9 +18,6 @@ pub const LISTED_COFLOWS: usize = 1_000;
 /// The most coflows that one search of the fleet finds.
 pub const FOUND_COFLOWS: usize = 10_000;
 
-/// The longest list of spares.
-pub const SPARES: usize = 1_000;
-
 /// The longest label.
 pub const LABEL_BYTES: usize = 200;
 

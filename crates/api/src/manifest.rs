@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{HostId, Spares};
+use crate::HostId;
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// A new coflow: either all of its flows, or `open` to add more in batches.
+/// A new coflow: either all of its flows, or `open` to add them later in batches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Submission {
@@ -17,10 +17,10 @@ pub struct Submission {
     pub flows: Vec<Flow>,
     #[serde(skip_serializing_if = "is_default")]
     pub shuffles: Vec<Shuffle>,
-    /// Batches may follow, and the coflow cannot complete until it is sealed. Any flows here are batch 0.
+    /// Flows come later, and the coflow cannot complete until it is sealed.
     #[serde(skip_serializing_if = "is_default")]
     pub open: bool,
-    /// With `open` and no flows, each batch is saved, fails or is withdrawn on its own, and the coflow completes with those
+    /// With `open`, each batch is saved, fails or is withdrawn on its own, and the coflow completes with those
     /// that are saved.
     #[serde(skip_serializing_if = "is_default")]
     pub independent: bool,
@@ -46,9 +46,6 @@ pub struct Submission {
     #[serde(skip_serializing_if = "is_default")]
     #[schema(minimum = 1, maximum = 2)]
     pub copies: Option<u8>,
-    /// With this, a receiver that is in trouble is replaced with no call, and a full one is waited for.
-    #[serde(skip_serializing_if = "is_default")]
-    pub spares: Option<Spares>,
 }
 
 impl Submission {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CoflowId, HostId, Moved, Problem};
+use crate::{CoflowId, HostId, Problem};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NewId {
@@ -37,9 +37,6 @@ pub struct Status {
     /// The hosts that an undecided coflow needs, and would do better without.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub troubles: Vec<Trouble>,
-    /// The flows that have been given to spares, for up to 256 pairs of hosts.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub moved: Vec<Moved>,
     /// How many hosts should hold each flow, if that is more than one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copies: Option<u8>,
@@ -112,8 +109,6 @@ pub enum TroubleKind {
     Silent,
     /// The host is far slower than the rest.
     Slow,
-    /// A coflow with `spares` waits for room on the host.
-    Full,
     /// One that a later version of the daemon names.
     #[serde(other)]
     Other,

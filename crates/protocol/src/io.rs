@@ -90,8 +90,6 @@ pub enum Output {
         coflow: CoflowId,
         host: HostId,
     },
-    /// For the log, and for those who ask later: a verdict that this host proposed has been chosen.
-    Explained(Box<crate::request::Explanation>),
     /// For the log: nobody can tell whether this coflow was released, so it waits for an operator.
     Disputed(CoflowId),
     /// For the log: a message that this host `sent` to `peer`, or else got from it, did not decode.

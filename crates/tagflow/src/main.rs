@@ -42,7 +42,6 @@ mod cluster_args;
 mod compare;
 mod daemon;
 mod demo;
-mod estimate;
 mod fabric;
 mod generate;
 mod ideal;
@@ -72,7 +71,7 @@ subcommands! {
         Wait => client::wait,
         /// Show a coflow's progress or verdict
         Status => client::simple::status,
-        /// Say what a coflow is waiting behind, or where its time went
+        /// Say what a coflow is waiting behind
         Why => client::why,
         /// List which flows each receiver has saved
         Flows => client::flows,
@@ -122,8 +121,6 @@ subcommands! {
         Rescue => operator::rescue,
     }
     "Try it on one machine" {
-        /// Forecast from Spark's event logs what Tagflow would gain
-        Estimate => estimate,
         /// Compare fair sharing with the default policy on a small local cluster
         Demo => demo,
         /// Start, disturb and stop a cluster on this machine

@@ -238,7 +238,6 @@ impl Args {
             queue_bytes: conditions.queue_kib.map(|kib| kib << 10),
             mix: Mix {
                 slow_hosts: (self.mix.slow_host_every).map(|every| (every, self.mix.slow_ratio)),
-                fast_hosts: None,
                 late_hosts: (self.mix.late_host_every)
                     .map(|every| (every, u64::from(self.mix.late_ms) * 1_000_000)),
                 tenants: self.mix.tenants,

@@ -40,9 +40,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             tally.batches_saved, tally.batches_dropped
         );
     }
-    if tally.diverted > 0 {
-        println!("{} coflows used spares", tally.diverted);
-    }
     let broken = tally.broken_seeds;
     ensure!(
         broken == 0,

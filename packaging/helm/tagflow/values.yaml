@@ -1,4 +1,4 @@
-# The one that packaging/build makes.
+# Built from packaging/Containerfile.
 image: ""
 # Directories of each node that sources may be read from. They have the same paths in the pods.
 roots: []

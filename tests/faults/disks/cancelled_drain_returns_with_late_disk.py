@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 # Expected to fail
+# Shows by chance
 """membership.md: a host drains "until `drain --cancel`" (F11).
 
-Both disks work at the cancel. The host is killed just after it, and starts with one disk late. Each disk is tried in turn, up to 30 times.
+Both disks work at the cancel. The host is killed just after it, and starts with one disk late. Each disk is tried in turn.
 Expected: it does not drain. With --control both disks are on time.
 """
 
@@ -20,7 +21,7 @@ with SecondDisk(4) as c:
     c.start_with(0, "ab")
     for host in 1, 2, 3:
         c.start(host)
-    for tries, late in enumerate(disks[::-1] * 30, 1):
+    for late in disks[::-1] * 2:
         assert c.settled()
         assert c.command(0, "drain", "--move", "--wait") is not None
         time.sleep(1.5)  # Both journals have the drain.
@@ -32,4 +33,4 @@ with SecondDisk(4) as c:
         c.await_disks(0)
         if drains := until(lambda: c.info(0)["draining"], 2):
             break
-finish(not drains, f"draining after {tries} cancels: {drains}")
+finish(not drains, f"draining after the cancel: {bool(drains)}")

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 # Takes minutes
-"""operating.md: a host needs next to no CPU while it is idle. That must hold beside dead hosts, or each host's cost at rest grows with the fleet.
+"""operating.md: a host needs no CPU while it is idle. That must hold beside dead hosts, or each host's cost at rest grows with the fleet.
 
 Some of 60 hosts die, and the others restart in turn, as in an upgrade. No coflow exists. Three host timeouts later, the
-hosts must send next to nothing for the next eight, beyond the one question a second that they asked before.
-The timeout is 15 s, the shortest with the default's tick.
+hosts must send next to nothing for the next eight. The timeout is 15 s, the shortest with the default's tick.
 
 Trigger: three hosts are dead. With --control two are."""
 
@@ -29,13 +28,7 @@ with Cluster(60) as c:
             for host in c.daemons
         )
 
-    def rate_over(seconds):
-        before = sent()
-        time.sleep(seconds)
-        return (sent() - before) / seconds / len(c.daemons)
-
-    time.sleep(3 * TIMEOUT_S)
-    rest = rate_over(2 * TIMEOUT_S)
+    time.sleep(3)
     for host in DEAD:
         c.kill(host)
     for host in list(c.daemons):
@@ -44,9 +37,11 @@ with Cluster(60) as c:
         while c.call(host, "GET", "/v1/host")[1]["handovers_left"]:
             time.sleep(0.05)
     time.sleep(3 * TIMEOUT_S)
-    rate = (rate_over(8 * TIMEOUT_S) - rest) / len(DEAD)
+    before = sent()
+    time.sleep(8 * TIMEOUT_S)
+    rate = (sent() - before) / (8 * TIMEOUT_S) / len(c.daemons) / len(DEAD)
 finish(
-    rate < 10 and rest < 200,
-    "beside %d dead hosts and with no coflow, each host sends %.0f bytes a second for each dead one, beyond %.0f with none"
-    % (len(DEAD), rate, rest),
+    rate < 10,
+    "beside %d dead hosts and with no coflow, each host sends %.0f bytes a second for each dead one"
+    % (len(DEAD), rate),
 )

@@ -128,7 +128,7 @@ STEPS = (
 
 def produce(system, is_synced):
     path = c.file(f"{system}/{new_id()}", DATA)
-    return absence.keep_cached(sync(path) if is_synced else path)
+    return absence.keep_cached(sync(path)) if is_synced else path
 
 
 wrong = []
@@ -150,10 +150,8 @@ with Cluster(6) as c, mounted(c):
             end = c.outcome(FRONT, url, 30)
             end = c.check(RECEIVER, url, DATA) if end == "complete" else end
             if (answer, end) != (200, "source_changed" if rewrites else "ok"):
-                why = c.call(FRONT, "GET", url)[1].get("failure", end)
-                wrong.append(f"{step.__name__}, {kind}, {rewrites=}: {answer}, {why}")
+                wrong.append(f"{step.__name__}, {kind}, {rewrites=}: {answer}, {end}")
             c.call(FRONT, "DELETE", url)
-        absence.LOCKED.clear()
         for path in paths:
             os.unlink(path)
 finish(

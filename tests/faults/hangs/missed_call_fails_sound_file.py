@@ -25,7 +25,7 @@ KINDS = [
 
 def draft(system, is_synced, _):
     path = c.file(f"{system}/{new_id()}/draft", DATA)
-    return os.path.dirname(absence.keep_cached(sync(path) if is_synced else path))
+    return os.path.dirname(absence.keep_cached(sync(path)) if is_synced else path)
 
 
 def disturb(folder):

@@ -4,7 +4,7 @@
 # Needs a quiet machine
 """A flood of batches slows the coflows that its host has admitted, or waits for seconds with no refusal.
 
-Promise (docs/limits.md, "Overload"): a refusal within 1 s, and 80% of the peak's useful work.
+Promise (docs/performance/fleet.md, "Overload"): a refusal within 1 s, and 80% of the peak's useful work.
 """
 
 import itertools

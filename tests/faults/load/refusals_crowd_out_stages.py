@@ -4,7 +4,7 @@
 # Needs a quiet machine
 """At ten times the load that a cluster can take, its refusals leave stages under 80% of their peak.
 
-Promise (docs/limits.md, "Overload"): the target is 80% of the peak's useful work.
+Promise (docs/performance/fleet.md, "Overload"): the target is 80% of the peak's useful work.
 """
 
 from rig import Cluster, finish

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # Mechanism: the store's files
 # Expected to fail
+# Shows by chance
 """storage.md: shared segments are "punched out within about 5 s".
 
 A lone host saves four flows of 8 MiB on Btrfs, which another program then fills. The first three are released, and each segment has bytes of the last.
@@ -36,7 +37,7 @@ def held(seconds):
 
 
 # It shows in about one try of six.
-for tries in range(1, 101):
+for _ in range(40):
     with Cluster(1) as c:
         d = c.dir + "/m"
         run(
@@ -66,5 +67,5 @@ for tries in range(1, 101):
         break
 finish(
     full < 20,
-    f"in try {tries}, releases {answers} leave {full} MiB for 8 live ones, and {later} once the disk has room",
+    f"releases {answers} leave {full} MiB for 8 live ones, and {later} once the disk has room",
 )

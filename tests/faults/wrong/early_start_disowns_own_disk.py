@@ -12,7 +12,6 @@ import json
 import os
 import re
 import shutil
-import subprocess
 import sys
 from pathlib import Path
 
@@ -38,7 +37,7 @@ def move(old, new):
     for path in glob.glob(f"{home}/{old}/segment-*"):
         shutil.copy(path, f"{home}/{new}")
         os.unlink(path)
-    subprocess.run(["sync", "--file-system", home], check=True)
+    os.sync()
 
 
 def save():

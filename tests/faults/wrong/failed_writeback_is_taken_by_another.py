@@ -86,11 +86,8 @@ with Cluster(5) as c, contextlib.ExitStack() as stack:
         if fault == "awaited":
             call = caller.submit(submit, 0, path, await_senders=True)
             time.sleep(1.5)
-        elif fault != "late":
-            called_at = time.time()
-            url = submit(0, path, query=UNBOUND)
-            # A8 assumes that no write fails in a call's first second, and the answer can come sooner.
-            time.sleep(max(0, called_at + 1.25 - time.time()))
+        else:
+            url = url or submit(0, path, query=UNBOUND)
         lose(path)
         os.remove(f"{c.dir}/pool-{name}/others")
         if fault != "down":

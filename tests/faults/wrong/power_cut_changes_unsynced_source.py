@@ -88,11 +88,8 @@ def play(case):
     if "paused" in case:
         c.daemons[SENDER].send_signal(signal.SIGSTOP)
     query = UNBOUND if {"down", "paused", "unbound"} & set(case) else ""
-    called_at = time.time()
     status, body = c.call(FRONT, "PUT", f"{url}/batches/0{query}", {"flows": [flow]})
     assert status == (202 if query else 200), body
-    # A8 assumes that nothing is lost in a call's first second, and the answer can come sooner.
-    time.sleep(max(0, called_at + 1.25 - time.time()))
     if "late" in case:
         c.daemons[SENDER].send_signal(signal.SIGSTOP)
         produce(path, data, case)

@@ -11,8 +11,6 @@ use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 pub struct Mix {
     /// One host in so many has a link and a disk of this share of the rate, and is told so.
     pub slow_hosts: Option<(NonZeroU16, f64)>,
-    /// The first so many hosts have a link and a disk of this multiple of the rate.
-    pub fast_hosts: Option<(HostId, f64)>,
     /// The last host of every so many is short of cores, so all that it sends is late, by its own time up to this.
     pub late_hosts: Option<(NonZeroU16, Nanos)>,
     /// The stages are dealt in turn to so many tenants of equal weight.
@@ -27,8 +25,7 @@ impl Mix {
         let slow = self
             .slow_hosts
             .filter(|(every, _)| host.is_multiple_of(every.get().into()));
-        let fast = self.fast_hosts.filter(|&(count, _)| host < count);
-        slow.map_or(1.0, |(_, ratio)| ratio) * fast.map_or(1.0, |(_, ratio)| ratio)
+        slow.map_or(1.0, |(_, ratio)| ratio)
     }
 
     pub(crate) fn lateness(&self, host: HostId) -> Nanos {

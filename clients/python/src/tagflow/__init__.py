@@ -40,7 +40,6 @@ from ._refusals import (
     WithdrawnError,
     WrongHostError,
 )
-from ._streaming import StreamingExchange
 from ._types import (
     BatchEvent,
     Estimate,
@@ -51,7 +50,6 @@ from ._types import (
     Holder,
     Holdup,
     Move,
-    Moved,
     Problem,
     Receiver,
     Risk,
@@ -90,7 +88,6 @@ __all__ = [
     "LeaseExpiredError",
     "MapsLostError",
     "Move",
-    "Moved",
     "NoDaemonError",
     "NoSpaceError",
     "NotFoundError",
@@ -110,7 +107,6 @@ __all__ = [
     "SourceMissingError",
     "Status",
     "Stock",
-    "StreamingExchange",
     "SupersededError",
     "TagflowError",
     "TooLargeError",

@@ -121,7 +121,6 @@ class AsyncClient:
     ready = _awaited(Client.ready)
     host = _awaited(Client.host)
     hosts = _awaited(Client.hosts)
-    room = _awaited(Client.room)
     read = _awaited(Client.read)
     read_into = _awaited(Client.read_into)
     read_many_into = _awaited(Client.read_many_into)

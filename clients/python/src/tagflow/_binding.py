@@ -22,7 +22,7 @@ def call(
     coflow: str,
     rest: Callable[[set[Trouble] | None], str],
     deadline: Deadline,
-    body: bytes | memoryview | None = None,
+    body: bytes | None = None,
 ) -> bytes:
     """`rest` gives the path after the coflow's, from the troubles heard so far, or from None at first."""
     known: set[Trouble] | None = None

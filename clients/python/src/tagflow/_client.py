@@ -27,7 +27,6 @@ from ._types import (
     Move,
     Path,
     Shuffle,
-    Spares,
     Status,
     Stock,
     Trouble,
@@ -68,9 +67,6 @@ class Client:
     A call whose outcome is unknown is repeated for `patience` seconds, which rides out a restart
     of the daemon. After its `timeout` a call raises `TimeoutError`, and may have taken effect.
 
-    `others` are more sockets or URLs, by default those in `TAGFLOW_OTHERS`, with commas between. When a daemon is away
-    or stalls for half a second, the next takes the calls that any host can, and fetches what is read.
-
     Checksums are compared over TCP. `always_check` compares them on a Unix socket too. It is off
     because the daemon has just checked those bytes, and Python takes a core for each Gbit/s
     (journal/python-shuffle.md). Turn it on if the socket is the near end of a tunnel.
@@ -81,7 +77,6 @@ class Client:
         socket: Path | None = None,
         *,
         host: int | None = None,
-        others: Sequence[Path] | None = None,
         key: str | None = None,
         token: str | None = None,
         patience: float = 30.0,
@@ -100,15 +95,7 @@ class Client:
             # The HTTP library's own error would quote it.
             if secret and ("\n" in secret or "\r" in secret):
                 raise ValueError(f"the {name} has a line break")
-        if isinstance(others, str | os.PathLike):
-            raise TypeError("give a list of other sockets")
-        if others is None:
-            others = os.environ.get("TAGFLOW_OTHERS", "").split(",")
-        places = [os.fspath(it) for it in others if it]
-        # A read that moves must have summed its bytes from the start.
-        always_check |= any("://" in it for it in (*places, named or "") if places)
         self._daemon = _http.Daemon(place, headers, patience, always_check)
-        self._daemon.others = tuple(map(self._daemon.at, places))
 
     @property
     def endpoint(self) -> str:
@@ -121,7 +108,6 @@ class Client:
         if isinstance(place, str) and self._daemon.is_tcp:
             place = None
         twin._daemon = self._daemon.at(os.environ.get("TAGFLOW_SOCKET") or place)
-        twin._daemon.others = self._daemon.others
         return twin
 
     def _giving_up(self, seconds: float) -> "Self":
@@ -133,8 +119,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the idle connections. A later call makes a new one."""
-        for daemon in self._daemon, *self._daemon.others:
-            daemon.pool.close()
+        self._daemon.pool.close()
 
     def __enter__(self) -> "Self":
         return self
@@ -158,7 +143,6 @@ class Client:
         priority: int | None = None,
         await_senders: bool = False,
         copies: int | None = None,
-        spares: Spares | None = None,
         allow_unbound: bool = False,
         wait: float = 0.0,
         timeout: float = math.inf,
@@ -168,9 +152,6 @@ class Client:
         It returns once each source is bound, and logs which host it waits for. With `allow_unbound`
         it waits for none. If the status then has `unbound` hosts, leave the files alone until the verdict.
         `await_senders` has no effect.
-
-        With `spares`, a list of hosts or "stable" for any stable one, they take the flows of a receiver that is dead,
-        stuttering, far too slow or full. With an empty list, it only waits for room.
         """
         body = {
             "estimate": estimate,
@@ -178,7 +159,6 @@ class Client:
             "lease_ms": lease_ms,
             "priority": priority,
             "copies": copies,
-            "spares": spares,
         }
         body |= _batch(flows, shuffles)
         return self._bind(coflow, "", body, allow_unbound, timeout, wait)
@@ -186,8 +166,6 @@ class Client:
     def open(
         self,
         coflow: str,
-        flows: Sequence[Flow] = (),
-        shuffles: Sequence[Shuffle] = (),
         *,
         independent: bool = False,
         estimate: Estimate | None = None,
@@ -196,14 +174,11 @@ class Client:
         priority: int | None = None,
         await_senders: bool = False,
         copies: int | None = None,
-        spares: Spares | None = None,
-        allow_unbound: bool = False,
         timeout: float = math.inf,
     ) -> Status:
-        """Admits a coflow that takes batches through `add`, until `seal`. Any flows here are batch 0, as for `submit`.
+        """Admits a coflow whose flows come later, through `add` and then `seal`.
 
-        If it is `independent`, it starts with none, and each batch is saved, fails or is withdrawn on its own.
-        `spares` is as for `submit`.
+        If it is `independent`, each batch is saved, fails or is withdrawn on its own.
         """
         body = {
             "open": True,
@@ -213,11 +188,7 @@ class Client:
             "lease_ms": lease_ms,
             "priority": priority,
             "copies": copies,
-            "spares": spares,
         }
-        if flows or shuffles:
-            body |= _batch(flows, shuffles)
-            return self._bind(coflow, "", body, allow_unbound, timeout)
         return self._status("PUT", coflow, "", timeout, body)
 
     def add(
@@ -229,19 +200,14 @@ class Client:
         *,
         task: int | None = None,
         allow_unbound: bool = False,
-        seal: bool = False,
-        wait: float = 0.0,
         timeout: float = math.inf,
     ) -> Status:
         """Adds flows to an open coflow, under a batch number of your choice. It waits as `submit` does.
 
         Of an independent coflow's batches with the same `task`, the first to be saved supersedes the others.
-        With `seal` it is the last batch, and `wait` is then as for `status`.
         """
-        rest, body = f"/batches/{batch}{_attempt(task)}", _batch(flows, shuffles)
-        if seal:
-            rest += "?seal=true" if task is None else "&seal=true"
-        return self._bind(coflow, rest, body, allow_unbound, timeout, wait)
+        rest = f"/batches/{batch}{_attempt(task)}"
+        return self._bind(coflow, rest, _batch(flows, shuffles), allow_unbound, timeout)
 
     def keep_files(
         self,
@@ -272,8 +238,7 @@ class Client:
     ) -> str:
         """The same for up to 64 MiB that are in no file."""
         url = coflow_path(coflow, f"/batches/{batch}/bytes{_attempt(task)}")
-        view = memoryview(_buffers.plain(data))
-        body = view.cast("B") if view.c_contiguous and view.nbytes else view.tobytes()
+        body = memoryview(_buffers.plain(data)).tobytes()
         return str(self._call("PUT", url, timeout, body)["paths"][0])
 
     def withdraw(self, coflow: str, batch: int, *, timeout: float = math.inf) -> Status:
@@ -394,15 +359,10 @@ class Client:
     def hosts(
         self, *, available: bool = False, timeout: float = math.inf
     ) -> dict[int, str]:
-        """The UDP address of each active host, or of those that are said to run and take new coflows."""
+        """The UDP address of each active host, or of those that answer and would take a new coflow."""
         query = "?available=true" if available else ""
         peers = self._call("GET", f"/v1/hosts{query}", timeout)
         return {peer["host"]: peer["address"] for peer in peers}
-
-    def room(self, *, timeout: float = math.inf) -> dict[int, int | None]:
-        """About how many more bytes each available host could take, or `None` if it has yet to say."""
-        peers = self._call("GET", "/v1/hosts?available=true", timeout)
-        return {peer["host"]: peer.get("room") for peer in peers}
 
     def coflows(self, *, timeout: float = math.inf) -> Generator[Held, None, None]:
         """The unreleased coflows that this host holds, oldest first. For operators."""
@@ -534,7 +494,7 @@ class Client:
         ranges: Sequence[FlowRange],
         allocate: Callable[[int], B],
         anywhere: bool,
-        timeout: float | Deadline,
+        timeout: float,
     ) -> Generator[B, None, None]:
         read = Read(self._daemon, coflow, anywhere, timeout)
         flows = read.flows(

@@ -10,9 +10,9 @@ import secrets
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _lost, _trial
 from ._client import Client
@@ -85,8 +85,6 @@ class Exchange:
     before the verdict, so all readers get the same attempt at each map.
     """
 
-    _is_independent = False
-
     def __init__(
         self,
         maps: int,
@@ -94,7 +92,6 @@ class Exchange:
         *,
         hosts: Sequence[int] | None = None,
         copies: int = 1,
-        spares: Sequence[int] | Literal["stable"] | None = None,
         client: Client | None = None,
         directory: Path | None = None,
         coflow: str | None = None,
@@ -120,12 +117,8 @@ class Exchange:
         #: The host of each partition, where it is quickest to read.
         self.hosts = [operator.index(hosts[p % len(hosts)]) for p in range(partitions)]
         self.coflow = str(uuid.UUID(coflow or client.new_id(timeout=deadline.left)))
-        if spares is None and self._is_independent:
-            spares = sorted(set(self.hosts))
         client.open(
             self.coflow,
-            independent=self._is_independent,
-            spares=spares,
             estimate=estimate,
             label=label,
             lease_ms=_LEASE_MS,
@@ -247,7 +240,7 @@ class Exchange:
         status = self._unless_failed(deadline)
         if (found := status.flows // self.partitions) != self.maps:
             raise ValueError(f"{found} of the shuffle's {self.maps} maps are written")
-        stale, wait = Deadline(_STALE_SECONDS), _LOOK_SECONDS / 2
+        stale = Deadline(_STALE_SECONDS)
         while status.state != "complete":
             if maps := self._mend(status, senders, deadline):
                 raise MapsLostError(maps)
@@ -257,39 +250,19 @@ class Exchange:
                 stocks = self._client.inventory(self.coflow, timeout=deadline.left)
                 missing = {flows.batch for it in stocks for flows in it.missing}
                 raise MapsLostError(sorted(missing or self._parked_at or senders))
-            if _trial.silent_hosts(status) or (
-                status.state == "open" and not self._receivers_answer(status, deadline)
-            ):
+            if _trial.silent_hosts(status):
                 # A seal now could complete on a dead receiver's word, and no map can be run again after that.
                 time.sleep(_PAUSE_SECONDS)
                 status = self._unless_failed(deadline)
             elif status.state == "open":
-                status = self._client.seal(
-                    self.coflow, wait=wait, timeout=deadline.left
-                )
+                status = self._client.seal(self.coflow, timeout=deadline.left)
             else:
-                status = self._unless_failed(deadline, wait)
+                status = self._unless_failed(deadline, wait=_LOOK_SECONDS / 2)
         return status
 
     def read(self, partition: int, *, timeout: float = math.inf) -> list[bytearray]:
         """Each map's piece for that partition, once the shuffle is finished. Any host may read it."""
         return self._read(partition, bytearray, timeout)
-
-    def stream(
-        self, partition: int, *, timeout: float = math.inf
-    ) -> Generator[tuple[int, bytearray], None, None]:
-        """Each map's number and piece, one at a time. Each may take `timeout` seconds."""
-        return self._stream(partition, bytearray, timeout)
-
-    def stream_tables(
-        self, partition: int, *, timeout: float = math.inf
-    ) -> Generator["pa.Table", None, None]:
-        """The same for the pieces that are Arrow tables, each with the columns that its map gave it."""
-        from . import _ipc
-
-        with closing(self._stream(partition, _ipc.allocate, timeout)) as pieces:
-            for _, piece in pieces:
-                yield from _ipc.decode([piece])
 
     def read_table(self, partition: int, *, timeout: float = math.inf) -> "pa.Table":
         """The same for pieces that are Arrow tables, as one table in the order of the maps.
@@ -309,25 +282,22 @@ class Exchange:
         return _ipc.empty(self._schema)
 
     def _find_schema(self, deadline: Deadline) -> "pa.Schema":
-        client, coflow = self._client, self.coflow
-        has_bytes = client.wait(coflow, timeout=deadline.left).bytes != 0
-        with refetching(client, coflow, None, self.maps, deadline):
-            return self._first_schema(range(self.maps if has_bytes else 0), deadline)
-
-    def _first_schema(self, batches: Iterable[int], deadline: Deadline) -> "pa.Schema":
         """It reads map by map, since most maps have some piece, and most partitions may have none."""
         from . import _ipc
 
+        client, coflow = self._client, self.coflow
+        has_bytes = client.wait(coflow, timeout=deadline.left).bytes != 0
+        maps = range(self.maps if has_bytes else 0)
         step, count = _MOST_FLOWS_READ, self.partitions
         pieces = (
             piece
-            for batch, first in itertools.product(batches, range(0, count, step))
-            for flows in [FlowRange(first, min(step, count - first), batch=batch)]
-            for piece in self._client._each_into(
-                self.coflow, [flows], _ipc.allocate, True, deadline
+            for number, first in itertools.product(maps, range(0, count, step))
+            for flows in [FlowRange(first, min(step, count - first), batch=number)]
+            for piece in client._each_into(
+                coflow, [flows], _ipc.allocate, True, deadline.left
             )
         )
-        with closing(pieces):
+        with refetching(client, coflow, None, self.maps, deadline), closing(pieces):
             return _ipc.first_schema(pieces)
 
     def release(self, *, timeout: float = math.inf) -> None:
@@ -348,16 +318,15 @@ class Exchange:
         directory = self._find_spool(deadline).directory(self.coflow)
         return MapFiles(directory, map, pieces, self.partitions)
 
-    def _sender(self, files: MapFiles, deadline: Deadline) -> Sender:
-        host, size = self._find_spool(deadline).host, sum(files.sizes)
-        # Each attempt has synced files of its own.
-        return Sender(host, files.data, index=files.index, bytes=size, final=True)
-
     def _send(self, files: MapFiles, deadline: Deadline) -> Written:
         """A call that raises may still take effect, and then the files are needed."""
-        spool, sender = self._find_spool(deadline), self._sender(files, deadline)
+        spool, sizes = self._find_spool(deadline), files.sizes
+        # Each attempt has synced files of its own.
+        sender = Sender(
+            spool.host, files.data, index=files.index, bytes=sum(sizes), final=True
+        )
         try:
-            self._add(files.map, sender, files.sizes, deadline)
+            self._add(files.map, sender, sizes, deadline)
         except (ConflictError, SealedError):
             parked_at = self._parked_at.get(files.map)
             host = _lost.take_over(
@@ -365,13 +334,6 @@ class Exchange:
             )
             return Written(files.map, host)
         return Written(files.map, spool.host)
-
-    def _receivers_answer(self, status: Status, deadline: Deadline) -> bool:
-        """A status shows a death only a second later. An inventory can be long, so it is the second choice."""
-        client, hosts = self._client, {*self.hosts, *(it.new for it in status.moved)}
-        return _trial.are_willing(client, hosts, deadline) or all(
-            it.answered for it in client.inventory(self.coflow, timeout=deadline.left)
-        )
 
     def _mend(
         self, status: Status, senders: Mapping[int, int | None], deadline: Deadline
@@ -399,7 +361,7 @@ class Exchange:
         self, map: int, sender: Sender, sizes: list[int], deadline: Deadline
     ) -> None:
         """Gives the partitions of hosts that have left the cluster, or may refuse them for a drain, to the others."""
-        client, left_out = self._client, set[int]()
+        client = self._client
         while True:
             hosts = list(self.hosts)
             named = {*hosts, sender.host}
@@ -418,40 +380,23 @@ class Exchange:
                     able = client.hosts(timeout=deadline.left).keys() | {sender.host}
                     if able >= named:
                         raise
-            left_out |= named - able
-            room = client.room(timeout=deadline.left)
-            self.hosts[:] = _lost.deal(
-                hosts,
-                [size * self.maps for size in sizes],
-                able & set(hosts) or {here},
-                {host: size for host, size in room.items() if host not in left_out},
-            )
+            rest = itertools.cycle(sorted(able & set(hosts)) or [sender.host])
+            self.hosts[:] = [it if it in able else next(rest) for it in hosts]
 
     def _read(
         self, partition: int, allocate: Callable[[int], B], timeout: float
     ) -> list[B]:
-        pieces = dict(self._pieces(partition, allocate, Deadline(timeout)))
-        return [pieces[number] for number in range(self.maps)]
-
-    def _stream(
-        self, partition: int, allocate: Callable[[int], B], timeout: float
-    ) -> Generator[tuple[int, B], None, None]:
-        deadline = Deadline(timeout)
-        with closing(self._pieces(partition, allocate, deadline)) as pieces:
-            for piece in pieces:
-                yield piece
-                deadline.renew()
-
-    def _pieces(
-        self, partition: int, allocate: Callable[[int], B], deadline: Deadline
-    ) -> Generator[tuple[int, B], None, None]:
         partition = within(partition, self.partitions, "partition")
         flows = [FlowRange(partition, batch=number) for number in range(self.maps)]
-        client, coflow = self._client, self.coflow
-        with refetching(client, coflow, partition, self.maps, deadline):
-            pieces = client._each_into(coflow, flows, allocate, True, deadline)
-            with closing(pieces):
-                yield from enumerate(pieces)
+        client, deadline = self._client, Deadline(timeout)
+        with refetching(client, self.coflow, partition, self.maps, deadline):
+            return client.read_many_into(
+                self.coflow,
+                *flows,
+                allocate=allocate,
+                anywhere=True,
+                timeout=deadline.left,
+            )
 
     def _unless_failed(self, deadline: Deadline, wait: float = 0.0) -> Status:
         status = self._client.status(self.coflow, wait=wait, timeout=deadline.left)

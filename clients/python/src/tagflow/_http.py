@@ -47,10 +47,6 @@ class SilentError(UnreachableError):
     """The daemon has had all its patience, and has answered neither a call nor a probe."""
 
 
-class HomeIsBackError(SilentError):
-    """A read waits at another daemon, and the client's own, which may have the flow, answers again."""
-
-
 @dataclass
 class Daemon:
     """Where a daemon listens, and how to call it."""
@@ -61,15 +57,8 @@ class Daemon:
     patience: float
     always_check: bool
     pool: Pool = field(default_factory=Pool, init=False)
-    # The daemons that may take its calls while it does not, and the place among them all of the last that did.
-    others: "tuple[Daemon, ...]" = field(default=(), init=False)
-    turn: int = field(default=0, init=False)
-    # Caps the wait for a sign of life, where another daemon could be tried.
-    most_silence: float = field(default=math.inf, init=False)
     # Caps the patience with a daemon that does not answer at all.
     most_absence: float = field(default=math.inf, init=False)
-    # The daemon that it stands in for, in a read.
-    home: "Daemon | None" = field(default=None, init=False)
     _found: str | None = field(default=None, init=False)
 
     def at(self, place: str | int | None) -> "Daemon":
@@ -100,15 +89,14 @@ class Daemon:
     def _silence(self) -> float:
         """How long a call may hear nothing before a probe, and then the probe."""
         patience = min(self.patience, self.most_absence)
-        silence = max(patience / 2, _LEAST_SILENCE_SECONDS)
-        return min(silence, self.most_silence, _LONGEST_SECONDS)
+        return min(max(patience / 2, _LEAST_SILENCE_SECONDS), _LONGEST_SECONDS)
 
     @contextmanager
     def exchange(
         self,
         method: str,
         path: str,
-        body: bytes | memoryview | None,
+        body: bytes | None,
         deadline: Deadline,
     ) -> Iterator[http.client.HTTPResponse]:
         """Makes one call, and gives the successful response, which the caller reads whole."""
@@ -163,14 +151,8 @@ class Daemon:
         ):
             pass
 
-    def _answers(self, deadline: Deadline) -> bool:
-        with suppress(TagflowError):
-            self.probe(deadline)
-            return True
-        return False
-
     def _connect(self, deadline: Deadline) -> socket.socket:
-        timeout = deadline.cap(min(_CONNECT_SECONDS, 2 * self.most_silence))
+        timeout = deadline.cap(_CONNECT_SECONDS)
         with ExitStack() as unless_connected:
             if self.is_tcp:
                 url = urlsplit(self.endpoint)
@@ -198,7 +180,7 @@ class Daemon:
         sock: socket.socket,
         method: str,
         path: str,
-        body: bytes | memoryview | None,
+        body: bytes | None,
         deadline: Deadline,
     ) -> http.client.HTTPConnection:
         host = urlsplit(self.endpoint).netloc if self.is_tcp else "localhost"
@@ -226,8 +208,6 @@ class Daemon:
             except TagflowError as error:
                 if isinstance(error.__cause__, TimeoutError):
                     raise SilentError(f"{error}: is it paused?") from error
-            if self.home and self.home._answers(Deadline(deadline.cap(self._silence))):
-                raise HomeIsBackError(f"no answer from the daemon at {self.endpoint}")
         raise TimeoutError("timed out")
 
     @contextmanager
@@ -311,9 +291,9 @@ def coflow_path(coflow: str, rest: str = "") -> str:
     return f"/v1/coflows/{uuid.UUID(coflow)}{rest}"
 
 
-def encode(body: object) -> bytes | memoryview | None:
+def encode(body: object) -> bytes | None:
     if isinstance(body, dict):
         body = without_defaults(body)
-    if body is None or isinstance(body, bytes | memoryview):
+    if body is None or isinstance(body, bytes):
         return body
     return json.dumps(body, default=to_json).encode()

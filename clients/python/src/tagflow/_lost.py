@@ -5,9 +5,8 @@ So the shuffle no longer needs the lost host, however long the map takes, and wh
 """
 
 import itertools
-import math
 import time
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -116,34 +115,7 @@ def _stand_ins(
     yield from filter(has_room, receivers)
     others = client.hosts(available=True, timeout=deadline.left).keys() - loads.keys()
     yield from filter(has_room, sorted(others))
-    room = client.room(timeout=deadline.left)
-    receivers.sort(key=lambda host: -(room.get(host) or 0))
     yield from filter(takes_no_trial, receivers)
-
-
-def deal(
-    hosts: list[int], sizes: list[int], able: set[int], room: Mapping[int, int | None]
-) -> list[int]:
-    """Each partition's host, once those of the hosts that are not `able` have gone to the others in turn.
-
-    A partition that would not fit any of those goes to the host in `room` that has most left.
-    """
-    left = {it: math.inf if room.get(it) is None else room[it] or 0 for it in able}
-    left |= {it: size for it, size in room.items() if size is not None}
-    for host, size in zip(hosts, sizes, strict=True):
-        if host in able:
-            left[host] -= size
-    turns, dealt = deque(sorted(able)), []
-    for host, size in zip(hosts, sizes, strict=True):
-        if host not in able:
-            fitting = (it for it in turns if left[it] >= size)
-            if (host := next(fitting, _NO_HOST)) == _NO_HOST:
-                host = max(left, key=left.__getitem__)
-            else:
-                turns.rotate(-1 - turns.index(host))
-            left[host] -= size
-        dealt.append(host)
-    return dealt
 
 
 def park(

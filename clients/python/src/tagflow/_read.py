@@ -96,29 +96,17 @@ class Read:
     """One call's reading of a coflow."""
 
     def __init__(
-        self,
-        daemon: _http.Daemon,
-        coflow: str,
-        anywhere: bool,
-        timeout: float | Deadline,
+        self, daemon: _http.Daemon, coflow: str, anywhere: bool, timeout: float
     ) -> None:
+        self.daemon = daemon
         self.coflow = coflow
-        self.deadline = timeout if isinstance(timeout, Deadline) else Deadline(timeout)
+        self.deadline = Deadline(timeout)
         # What the end of the lease would do, by the latest answer: `deletes`, `fails` or `none`.
         self.lease = "deletes"
-        self._may_fetch = anywhere
-        self._retry = Retry(daemon, self.deadline, may_move=True)
-        self._retry.prefer_home(starts_there=not anywhere)
+        self._anywhere = anywhere
+        self._retry = Retry(daemon, self.deadline)
         self._roams = daemon.stands_for_local_cluster
         self._redirects = 0
-
-    @property
-    def daemon(self) -> _http.Daemon:
-        return self._retry.daemon
-
-    @property
-    def _anywhere(self) -> bool:
-        return self._may_fetch or self._retry.has_moved
 
     def whole(self, batch: int, index: int, new_sink: Callable[[int], Sink[T]]) -> T:
         *_, (sink, _) = self.parts(batch, index, new_sink)
@@ -129,9 +117,9 @@ class Read:
     ) -> Generator[tuple[Sink[T], bool], None, None]:
         """Gives one flow's sink after each part, and whether that was the last. An empty flow has one part."""
         sink, offset, so_far, version, is_last = None, 0, 0, "", False
+        reach = "&anywhere=true" if self._anywhere else ""
         flow = _http.coflow_path(self.coflow, f"/flows/{batch}/{index}")
         while not is_last:
-            reach = "&anywhere=true" if self._anywhere else ""
             path = f"{flow}?offset={offset}{version}{reach}"
             try:
                 with self.daemon.exchange("GET", path, None, self.deadline) as response:
@@ -160,10 +148,10 @@ class Read:
     ) -> Generator[tuple[T, bool], None, None]:
         """Gives each flow whole, and whether it is the last."""
         done, total = 0, sum(flows.count for flows in ranges)
+        path = _http.coflow_path(
+            self.coflow, "/read?anywhere=true" if self._anywhere else "/read"
+        )
         while done < total:
-            path = _http.coflow_path(
-                self.coflow, "/read?anywhere=true" if self._anywhere else "/read"
-            )
             rest = list(_after(ranges, done))
             body = _http.encode({"flows": rest, "checksums": True})
             try:
@@ -256,7 +244,8 @@ class Read:
             and self._redirects < _MOST_REDIRECTS
         ):
             self._redirects += 1
-            self._retry = Retry(self.daemon.at(error.problem.host), self.deadline)
+            self.daemon = self.daemon.at(error.problem.host)
+            self._retry = Retry(self.daemon, self.deadline)
         else:
             self._retry.pause_or_raise(error)
 

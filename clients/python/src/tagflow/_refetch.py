@@ -15,15 +15,9 @@ _LOOK_SECONDS = 2.0
 
 @contextmanager
 def refetching(
-    client: Client,
-    coflow: str,
-    partition: int | None,
-    maps: int,
-    deadline: Deadline,
-    *,
-    awaits_verdict: bool = True,
+    client: Client, coflow: str, partition: int | None, maps: int, deadline: Deadline
 ) -> Iterator[None]:
-    """From the verdict until the block ends, it has the partition sent again if that is lost.
+    """Waits for the verdict. Then, and until the block ends, it has the partition sent again if that is lost.
 
     With no partition, it does so for any.
     """
@@ -31,9 +25,8 @@ def refetching(
     refused: set[int] = set()
 
     def look() -> None:
-        ask = client.wait if awaits_verdict else client.status
-        if (status := ask(coflow, timeout=deadline.left)).state == "complete":
-            _fetch_again(client, status, partition, maps, refused, deadline)
+        status = client.wait(coflow, timeout=deadline.left)
+        _fetch_again(client, status, partition, maps, refused, deadline)
 
     def keep_looking() -> None:
         while not is_over.wait(_LOOK_SECONDS):
@@ -41,8 +34,7 @@ def refetching(
             with suppress(TagflowError, TimeoutError):
                 look()
 
-    if awaits_verdict:
-        look()
+    look()
     threading.Thread(target=keep_looking, daemon=True).start()
     try:
         yield

@@ -11,8 +11,6 @@ from ._refusals import DrainingError, OverloadedError, OverQuotaError
 from ._types import Flow, Status
 
 _NO_BATCH = 2**32 - 1
-# The daemon's limit.
-_MOST_CANVASSED = 64
 
 
 def ask(
@@ -53,8 +51,6 @@ def unfit_strangers(
     known, silent = members(coflow), _silent(coflow)
     while strangers := hosts - known:
         if not (unfit := strangers & silent - {sender}):
-            if are_willing(client, strangers, deadline):
-                break
             answer = ask(client, coflow, strangers, 0, deadline)
             if isinstance(answer, Status):
                 unfit = silent_hosts(answer) - {sender}
@@ -71,20 +67,6 @@ def unfit_strangers(
         if unfit := unfit - known:
             return unfit
     return set()
-
-
-def are_willing(client: Client, hosts: set[int], deadline: Deadline) -> bool:
-    """Whether all say at once that they take new coflows. It is cheap, and does not tell why one does not."""
-    listed = sorted(hosts)
-    for first in range(0, len(listed), _MOST_CANVASSED):
-        asked = listed[first : first + _MOST_CANVASSED]
-        path = f"/v1/canvass?hosts={','.join(map(str, asked))}"
-        try:
-            if client._call("GET", path, deadline.left) != asked:
-                return False
-        except RefusedError:
-            return False
-    return True
 
 
 def _unavailable(

@@ -9,7 +9,6 @@ from dataclasses import KW_ONLY, dataclass
 from typing import Any, Literal, SupportsIndex, TypeVar
 
 Path = str | os.PathLike[str]
-Spares = Sequence[int] | Literal["stable"]
 T = TypeVar("T")
 
 
@@ -163,17 +162,7 @@ class Trouble:
     """A host that the coflow needs, and would do better without."""
 
     host: int
-    kind: Literal["silent", "slow", "full"]
-
-
-@dataclass(frozen=True)
-class Moved:
-    """So many flows of receiver `old` have been given to the spare `new`."""
-
-    old: int
-    new: int
-    why: Literal["silent", "slow", "full", "refused"]
-    flows: int
+    kind: Literal["silent", "slow"]
 
 
 @dataclass(frozen=True)
@@ -227,7 +216,6 @@ class Status:
     copies: int = 1
     at_risk: Sequence[Risk] = ()
     unbound: Sequence[int] = ()
-    moved: Sequence[Moved] = ()
 
 
 @dataclass(frozen=True)
@@ -305,10 +293,6 @@ def status_from_json(fields: dict[str, Any]) -> Status:
         "troubles": [from_json(Trouble, it) for it in fields.get("troubles", ())],
         "failure": failure and from_json(Problem, failure),
         "at_risk": [_risk_from_json(it) for it in fields.get("at_risk", ())],
-        "moved": [
-            Moved(it["from"], it["to"], it["why"], it["flows"])
-            for it in fields.get("moved", ())
-        ],
     }
     return from_json(Status, fields | nested)
 

@@ -3,11 +3,9 @@
 mod batches;
 mod binding;
 mod operator;
-mod others;
 mod reads;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -26,12 +24,12 @@ const WORKING_ATTEMPT: Duration = Duration::from_secs(1);
 /// What a proxy answers for a daemon that it cannot reach.
 const GATEWAY_STATUSES: [u16; 3] = [502, 503, 504];
 
-/// Making a client opens no connection, and clones share their connections, so one process can hold
+/// Making a client opens nothing, and clones share their connections, so one process can hold
 /// thousands. Calls need a Tokio runtime with I/O and time enabled.
 #[derive(Clone)]
 pub struct Client {
-    route: Route,
-    others: Option<Arc<others::Others>>,
+    http: reqwest::Client,
+    endpoint: Endpoint,
     key: Option<String>,
     token: Option<String>,
     /// For [`crate::REPEAT_HEADER`].
@@ -43,16 +41,8 @@ pub struct Client {
     notice: Option<binding::Notice>,
 }
 
-/// One daemon, and the connections to it.
-#[derive(Clone)]
-struct Route {
-    /// It fails only if the system trusts no authority.
-    http: Result<reqwest::Client, Arc<reqwest::Error>>,
-    endpoint: Endpoint,
-}
-
-impl Route {
-    fn new(endpoint: Endpoint) -> Self {
+impl Client {
+    pub fn new(endpoint: Endpoint) -> Self {
         let mut http = reqwest::Client::builder()
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
@@ -62,19 +52,12 @@ impl Route {
         if let Endpoint::Unix(path) = &endpoint {
             http = http.unix_socket(path.as_path());
         }
-        if !matches!(endpoint, Endpoint::Tls(_)) {
-            http = http.tls_certs_only([]);
-        }
-        let http = http.build().map_err(Arc::new);
-        Self { http, endpoint }
-    }
-}
-
-impl Client {
-    pub fn new(endpoint: Endpoint) -> Self {
+        let http = http
+            .build()
+            .expect("a client without TLS needs no resources");
         Self {
-            route: Route::new(endpoint),
-            others: None,
+            http,
+            endpoint,
             key: None,
             token: None,
             call: None,
@@ -123,7 +106,7 @@ impl Client {
     }
 
     pub fn endpoint(&self) -> &Endpoint {
-        &self.route.endpoint
+        &self.endpoint
     }
 
     /// Has the daemon issue the ID for a new coflow. Unlike one from [`crate::new_id`], it rests on no clock.
@@ -168,18 +151,6 @@ impl Client {
         self.bind(id, &rest, json(batch), Duration::ZERO).await
     }
 
-    /// The same for the last batch, which seals the coflow. In the same call it does as [`poll`](Self::poll).
-    pub async fn add_last(
-        &self,
-        id: CoflowId,
-        number: u32,
-        batch: &Batch,
-        limit: Duration,
-    ) -> Result<Status, Error> {
-        let rest = format!("/batches/{number}?seal=true&");
-        self.bind(id, &rest, json(batch), limit).await
-    }
-
     /// Gives flows of an undecided coflow to other hosts, under a number of the caller's choosing.
     pub async fn reroute(
         &self,
@@ -199,12 +170,6 @@ impl Client {
     pub async fn status(&self, id: CoflowId) -> Result<Status, Error> {
         self.call(Method::GET, &format!("/v1/coflows/{id}"), None)
             .await
-    }
-
-    /// Where a decided coflow's time went, for as long as its steward remembers.
-    pub async fn explanation(&self, id: CoflowId) -> Result<crate::Explanation, Error> {
-        let path = format!("/v1/coflows/{id}/explanation");
-        self.call(Method::GET, &path, None).await
     }
 
     /// The verdict as soon as there is one, or else the progress after `limit`. Call it in a loop
@@ -273,7 +238,7 @@ impl Client {
                 response
                     .bytes()
                     .await
-                    .map_err(|error| self.route.endpoint.unreachable(&error))
+                    .map_err(|error| self.endpoint.unreachable(&error))
             })
             .await?;
         serde_json::from_slice(&answer).map_err(|error| Error::Garbled(error.to_string()))
@@ -299,7 +264,7 @@ impl Client {
             let began = Instant::now();
             let error = if absent {
                 // Only an answer shows that it is back: a proxy can hold a call for a dead daemon.
-                match self.send_to_any(Method::GET, "/healthz", None).await {
+                match self.send_once(Method::GET, "/healthz", None).await {
                     Err(error @ Error::Unreachable { .. }) => error,
                     _ => {
                         absent = false;
@@ -340,25 +305,13 @@ impl Client {
         path: &str,
         body: Option<Bytes>,
     ) -> Result<reqwest::Response, Error> {
-        match self.others.is_some() && self.is_for_any_host(path) {
-            true => self.send_to_any(method, path, body).await,
-            false => self.send_at(&self.route, method, path, body).await,
-        }
-    }
-
-    async fn send_at(
-        &self,
-        route: &Route,
-        method: Method,
-        path: &str,
-        body: Option<Bytes>,
-    ) -> Result<reqwest::Response, Error> {
-        let url = match &route.endpoint {
-            Endpoint::Unix(_) => format!("http://localhost{path}"),
-            remote => format!("{remote}{path}"),
+        let authority = match &self.endpoint {
+            Endpoint::Unix(_) => "localhost",
+            Endpoint::Tcp(address) => address,
         };
-        let http = (route.http.as_ref()).map_err(|error| route.endpoint.unreachable(error))?;
-        let mut request = http.request(method, url);
+        let mut request = self
+            .http
+            .request(method, format!("http://{authority}{path}"));
         if let Some(key) = &self.key {
             request = request.header(KEY_HEADER, key.as_bytes());
         }
@@ -378,7 +331,7 @@ impl Client {
                 let message = "the address, key or token has characters that HTTP cannot carry";
                 return Problem::new(Code::BadRequest, message).into();
             }
-            route.endpoint.unreachable(&error)
+            self.endpoint.unreachable(&error)
         })?;
         let status = response.status();
         if status.is_success() {
@@ -387,14 +340,14 @@ impl Client {
         let body = response
             .bytes()
             .await
-            .map_err(|error| route.endpoint.unreachable(&error))?;
+            .map_err(|error| self.endpoint.unreachable(&error))?;
         Err(match serde_json::from_slice::<Problem>(&body) {
             Ok(problem) => problem.into(),
             Err(_) if GATEWAY_STATUSES.contains(&status.as_u16()) => Error::Unreachable {
-                endpoint: route.endpoint.to_string(),
+                endpoint: self.endpoint.to_string(),
                 cause: format!("a proxy answers for it, with {status}"),
             },
-            Err(_) => Error::Garbled(format!("HTTP status {status} from {}", route.endpoint)),
+            Err(_) => Error::Garbled(format!("HTTP status {status} from {}", self.endpoint)),
         })
     }
 }

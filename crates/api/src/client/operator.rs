@@ -136,7 +136,7 @@ impl Client {
     /// The host's metrics, in the OpenMetrics text format.
     pub async fn metrics(&self) -> Result<String, Error> {
         let page = self.send(Method::GET, "/metrics", None).await?.text().await;
-        page.map_err(|error| self.route.endpoint.unreachable(&error))
+        page.map_err(|error| self.endpoint.unreachable(&error))
     }
 
     /// Has the host refuse new coflows, or take them again. For operators.

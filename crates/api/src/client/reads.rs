@@ -48,7 +48,7 @@ impl Client {
         let path =
             format!("/v1/coflows/{id}/flows/{batch}/{index}?offset={offset}{condition}{reach}");
         let response = self.send(Method::GET, &path, None).await?;
-        let body = Body::new(response, self.route.endpoint.clone());
+        let body = Body::new(response, self.endpoint.clone());
         FlowReader::new(body, offset, resumed.map(|it| it.crc32c_so_far))
     }
 
@@ -81,7 +81,7 @@ impl Client {
             )
             .await?;
         Ok(FlowsReader::new(
-            Body::new(response, self.route.endpoint.clone()),
+            Body::new(response, self.endpoint.clone()),
             Awaited::new(request),
             self.checksums,
         ))
@@ -106,9 +106,6 @@ impl Client {
                 json(request),
             )
             .await?;
-        FlowsReader::of_partitions(
-            Body::new(response, self.route.endpoint.clone()),
-            self.checksums,
-        )
+        FlowsReader::of_partitions(Body::new(response, self.endpoint.clone()), self.checksums)
     }
 }

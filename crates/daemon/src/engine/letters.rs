@@ -33,9 +33,6 @@ impl Node {
                     .look(|ticket| coflows.get(&coflow_of(ticket)?).cloned());
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
-            Mail::IsWilling(caller) => {
-                _ = caller.send(!self.plane.is_draining() && self.disk.fault().is_none())
-            }
             Mail::Reload(files, caller) => {
                 hub.store.add_keys(&files.identity.keys.names());
                 let acceptance = hub.store.look_for_acceptance();
@@ -134,7 +131,6 @@ impl Node {
             state.transport.downlink(limit),
         );
         let (transport, disk_bound) = (state.transport.counters(), state.transport.disk_bound());
-        let tenants = state.transport.tenant_bytes().into_iter();
         let mut stalls = state.stalls;
         stalls.bytes_taken_over = hub.errands.lock().bytes_taken_over;
         drop(state);
@@ -153,9 +149,6 @@ impl Node {
         Snapshot {
             uptime: Duration::from_nanos(now),
             transport,
-            tenants: tenants
-                .filter_map(|(hash, bytes)| Some((self.plane.tenant_named(hash)?.into(), bytes)))
-                .collect(),
             control,
             disk_failures: store.failures,
             store,

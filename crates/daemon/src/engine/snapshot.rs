@@ -1,6 +1,5 @@
 //! What a running host reports about itself.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagflow_protocol::transport::{Counters, Queued};
@@ -13,8 +12,6 @@ use crate::seal::SealingCounters;
 pub struct Snapshot {
     pub uptime: Duration,
     pub transport: Counters,
-    /// Each tenant's flow bytes to and from other hosts.
-    pub tenants: BTreeMap<String, [u64; 2]>,
     pub control: control::Stats,
     pub store: tagflow_store::Stats,
     /// The best-ranked coflows on each link, in order.

@@ -14,7 +14,6 @@ use super::crowds::{Kind, in_brief_turn};
 use super::extract::{Path, Query, require_version_7};
 use super::host::long_answer;
 use super::lease::announce;
-use super::listed::Manifest;
 use super::patience::{Patience, Until, wait_or_else};
 use super::problem::problem;
 use super::upload::Upload;
@@ -45,12 +44,6 @@ pub struct Addition {
     /// Wait for no sums, and answer 202 while a source of the batch is not bound.
     #[param(required = false)]
     allow_unbound: bool,
-    /// The batch is the last, so seal the coflow with it.
-    #[param(required = false)]
-    seal: bool,
-    /// With `seal`, how long to wait for a verdict before answering with the progress so far.
-    #[param(required = false)]
-    wait_ms: u64,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -71,7 +64,7 @@ pub struct Place {
     known: String,
 }
 
-/// Add a batch of flows to an open coflow, and perhaps seal it and wait for its verdict
+/// Add a batch of flows to an open coflow
 #[utoipa::path(put, path = "/v1/coflows/{id}/batches/{number}",
     params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice"), Addition),
     request_body = api::Batch,
@@ -79,24 +72,19 @@ pub struct Place {
         (status = 202, description = "Added, and some sources are not bound. Only with `allow_unbound`", body = api::Status)))]
 pub async fn add(
     State(app): State<App>,
-    Author(mut caller, user): Author,
+    Author(caller, user): Author,
     Path((id, number)): Path<(CoflowId, u32)>,
     Query(query): Query<Addition>,
     body: Upload,
 ) -> Bound {
-    if query.wait_ms > 0 && !query.seal {
-        let message = "a batch waits for the verdict only with seal=true";
-        return Err(Refusal::new(Code::BadRequest, message));
-    }
-    caller.seals = query.seal.then_some(true);
     let (key, attempt) = (caller.key, Attempt { task: query.task });
     let binding = Binding {
-        wait_ms: query.wait_ms,
+        wait_ms: 0,
         until: query.until,
         known: query.known,
         allow_unbound: query.allow_unbound,
     };
-    let convert = move |batch: Manifest<_>| addition(number, attempt, batch, (key, user));
+    let convert = move |batch| addition(number, attempt, batch, (key, user));
     let _announced = announce(&app, id, &caller, &body);
     let (call, parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
     let turn = app.crowds.turn(id, &caller, Kind::Batch).await?;
@@ -107,10 +95,10 @@ pub async fn add(
 pub fn addition(
     number: u32,
     Attempt { task }: Attempt,
-    batch: impl Into<Manifest<api::Batch>>,
+    batch: api::Batch,
     (key, user): ([u8; 16], Option<u32>),
 ) -> Result<Call, Refusal> {
-    let mut batch = convert::batch(batch.into())?;
+    let mut batch = convert::batch(batch)?;
     convert::limit(&mut batch, key, user);
     let call = match task {
         Some(task) => Call::Attempt {
@@ -172,9 +160,7 @@ pub async fn follow(
             }),
         )
     };
-    let crowd = (&app.crowds, id, &caller);
-    let Response::Batches(news) =
-        wait_or_else(crowd, wait_ms, ask(true, watch), ask(false, None)).await?
+    let Response::Batches(news) = wait_or_else(wait_ms, ask(true, watch), ask(false, None)).await?
     else {
         return Err(Refusal::stopping());
     };

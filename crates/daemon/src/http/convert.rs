@@ -11,7 +11,6 @@ use tagflow_protocol::{CoflowId, Run, Ticket};
 
 use super::Refusal;
 use super::kept::BYTES_PREFIX;
-use super::listed::Manifest;
 use super::problem::problem;
 
 fn bad(message: impl Into<String>) -> Refusal {
@@ -19,9 +18,7 @@ fn bad(message: impl Into<String>) -> Refusal {
 }
 
 /// Also gives the label.
-pub fn submission(
-    Manifest { listed, rest }: Manifest<api::Submission>,
-) -> Result<(Call, String), Refusal> {
+pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal> {
     let api::Submission {
         flows,
         shuffles,
@@ -31,10 +28,9 @@ pub fn submission(
         label,
         priority: _,
         await_senders: _,
-        spares: _,
         copies,
         independent,
-    } = rest;
+    } = submission;
     if independent && !open {
         return Err(bad("independent needs open"));
     } else if independent && copies > Some(1) {
@@ -46,48 +42,46 @@ pub fn submission(
             "a label is at most {most} bytes, with no control characters"
         )));
     }
-    let first = match (open, listed.count() + flows.len() + shuffles.len() == 0) {
+    let whole = match (open, flows.is_empty() && shuffles.is_empty()) {
         (true, true) => None,
+        (true, false) => {
+            return Err(bad(
+                "an open coflow takes its flows in batches, after it is admitted",
+            ));
+        }
         (false, true) => {
             return Err(bad(
                 "the manifest has no flows or shuffles, and is not open",
             ));
         }
-        (_, false) => {
-            let rest = api::Batch { flows, shuffles };
-            Some(batch(Manifest { listed, rest })?)
-        }
+        (false, false) => Some(batch(api::Batch { flows, shuffles })?),
     };
     let estimate = estimate.map(|estimate| Estimate {
         total_bytes: estimate.total_bytes,
         bottleneck_bytes: estimate.bottleneck_bytes,
     });
-    let call = match first {
-        Some(first) if open => Call::OpenWith {
-            first,
-            estimate,
-            lease_ms,
-        },
-        whole => Call::Submit {
-            whole,
-            estimate,
-            lease_ms,
-        },
+    let call = Call::Submit {
+        whole,
+        estimate,
+        lease_ms,
     };
     Ok((call, label))
 }
 
-pub fn batch(Manifest { mut listed, rest }: Manifest<api::Batch>) -> Result<Batch, Refusal> {
-    rest.flows.into_iter().for_each(|flow| listed.push(flow));
+pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
     // Each sender is about to get a copy of its shuffle's partitions.
     let pairs = |it: &api::Shuffle| it.senders.len() * it.receivers.len();
-    let count = listed.count() + rest.shuffles.iter().map(pairs).sum::<usize>();
+    let count = batch.flows.len() + batch.shuffles.iter().map(pairs).sum::<usize>();
     if count as u64 > MAX_FLOWS {
         let message = format!("the batch has {count} flows, and the limit is {MAX_FLOWS}");
         return Err(Refusal::new(api::Code::TooLarge, message));
     }
-    let mut groups = listed.into_groups().map_err(bad)?;
-    for (at, one) in rest.shuffles.into_iter().enumerate() {
+    let mut groups = Vec::with_capacity(batch.flows.len() + batch.shuffles.len());
+    let paths = &mut Paths::default();
+    for (at, one) in batch.flows.into_iter().enumerate() {
+        groups.push(flow(one, paths).map_err(|cause| bad(format!("flows[{at}]: {cause}")))?);
+    }
+    for (at, one) in batch.shuffles.into_iter().enumerate() {
         groups.push(shuffle(one).map_err(|cause| bad(format!("shuffles[{at}].{cause}")))?);
     }
     Ok(Batch { groups })
@@ -95,7 +89,7 @@ pub fn batch(Manifest { mut listed, rest }: Manifest<api::Batch>) -> Result<Batc
 
 /// Lets extents that follow each other in a manifest share their path.
 #[derive(Default)]
-pub struct Paths(Arc<str>);
+struct Paths(Arc<str>);
 
 impl Paths {
     fn share(&mut self, path: &str) -> Arc<str> {
@@ -129,7 +123,7 @@ pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
     }
 }
 
-pub fn flow(flow: api::Flow, paths: &mut Paths) -> Result<Group, &'static str> {
+fn flow(flow: api::Flow, paths: &mut Paths) -> Result<Group, &'static str> {
     let source = match (flow.slices, &flow.path, &flow.extents, flow.crc32c) {
         (None, ..) => extents(flow.path, flow.extents, flow.crc32c, paths)?,
         (
@@ -365,7 +359,6 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         kind: match trouble {
             Trouble::Silent => api::TroubleKind::Silent,
             Trouble::Slow => api::TroubleKind::Slow,
-            Trouble::Full => api::TroubleKind::Full,
         },
     };
     api::Status {
@@ -382,7 +375,6 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         duration_micros: status.duration_micros.map(u64::from),
         holdups: status.holdups.into_iter().map(holdup).collect(),
         troubles: status.troubles.into_iter().map(trouble).collect(),
-        moved: status.moved.into_iter().flatten().map(moved).collect(),
         copies: Some(status.copies).filter(|&copies| copies > 1),
         at_risk: status.risks.into_iter().map(risk).collect(),
         unbound: Vec::new(),
@@ -393,35 +385,6 @@ pub fn spare_copies(copies: Option<u8>) -> Result<u8, Refusal> {
     match copies.unwrap_or(1) {
         copies @ 1..=2 => Ok(copies - 1),
         _ => Err(bad("copies must be 1 or 2")),
-    }
-}
-
-pub fn spares(spares: api::Spares) -> Result<request::Spares, Refusal> {
-    match spares {
-        api::Spares::Any(api::HostKind::Stable) => Ok(request::Spares::Stable),
-        api::Spares::Hosts(mut hosts) if hosts.len() <= api::limits::SPARES => {
-            hosts.sort_unstable();
-            hosts.dedup();
-            Ok(request::Spares::Listed(hosts))
-        }
-        api::Spares::Hosts(_) => Err(bad(format!(
-            "spares lists at most {} hosts",
-            api::limits::SPARES
-        ))),
-    }
-}
-
-pub fn moved(moved: request::Moved) -> api::Moved {
-    api::Moved {
-        from: moved.from,
-        to: moved.to,
-        why: match moved.why {
-            request::Unfitness::Silent => api::Unfitness::Silent,
-            request::Unfitness::Slow => api::Unfitness::Slow,
-            request::Unfitness::Full => api::Unfitness::Full,
-            request::Unfitness::Refused => api::Unfitness::Refused,
-        },
-        flows: moved.flows,
     }
 }
 

@@ -8,19 +8,15 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use tagflow_api::{
-    Code, CoflowId, Counters, HostInfo, Peer, Queued, Survey, TenantTraffic, limits,
-};
-use tagflow_protocol::MILLISECOND;
-use tagflow_protocol::control::Ailment;
-use tagflow_protocol::request::{self, Call, Caller};
+use tagflow_api::{Code, Counters, HostInfo, Peer, Queued, Survey, limits};
+use tagflow_protocol::{MILLISECOND, request};
 use utoipa::IntoParams;
 
-use super::auth::{Known, Monitor, Operator};
+use super::auth::{Known, Operator};
 use super::connections::Connection;
 use super::extract::Query;
 use super::shares::holding;
-use super::{App, Refusal, convert, list, membership};
+use super::{App, Refusal, convert, fleet, list, membership};
 use crate::engine::{QueueEntry, Snapshot};
 use crate::ops::survey::survey;
 
@@ -82,7 +78,6 @@ pub async fn host(
         stored_bytes: snapshot.store.disk_bytes,
         free_bytes: snapshot.store.free_bytes,
         counters: counters(&snapshot),
-        tenants: traffic(&app, &caller, &snapshot),
         uplink: snapshot.uplink.iter().map(queued).collect(),
         downlink: snapshot.downlink.iter().map(queued).collect(),
         warnings: snapshot.limits_met,
@@ -107,18 +102,6 @@ pub fn long_answer(
     let share = app.bodies.keep(connection.client(), json.capacity())?;
     let kind = [(header::CONTENT_TYPE, "application/json")];
     Ok((kind, holding(json.into(), share)).into_response())
-}
-
-/// That of the tenants that the caller may see.
-pub fn traffic(app: &App, caller: &Caller, snapshot: &Snapshot) -> Vec<TenantTraffic> {
-    let sees_all = Monitor::of(app, caller).is_some();
-    let seen = (snapshot.tenants.iter()).filter(|it| sees_all || *it.0 == caller.tenant);
-    let traffic = seen.map(|(tenant, &[bytes_sent, bytes_received])| TenantTraffic {
-        tenant: tenant.clone(),
-        bytes_sent,
-        bytes_received,
-    });
-    traffic.collect()
 }
 
 fn counters(snapshot: &Snapshot) -> Counters {
@@ -154,7 +137,6 @@ fn queued(entry: &QueueEntry) -> Queued {
     Queued {
         coflow: entry.coflow.map(convert::coflow_id),
         label: None,
-        tenant: None,
         ticket: convert::ticket(entry.queued.ticket),
         priority: entry.queued.priority,
         overdue: entry.queued.overdue,
@@ -179,7 +161,7 @@ fn check_serving(app: &App) -> Result<(), Refusal> {
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Listing {
-    /// Omit those that are said to drain, stutter, be silent or be unable to write, and give the others' room.
+    /// Ask each host, and omit those that are draining, silent or cannot write.
     #[serde(default)]
     #[param(required = false)]
     available: bool,
@@ -195,29 +177,26 @@ pub async fn hosts(
     Query(listing): Query<Listing>,
 ) -> Result<Response, Refusal> {
     check_serving(&app)?;
-    let (id, caller) = (CoflowId::nil(), Caller::default());
-    let request::Response::Hints(hints) = app.call(id, &caller, Call::Hints).await? else {
-        return Err(Refusal::stopping());
-    };
     let chain = app.engine.chain();
-    let mut seats = Vec::from_iter(
-        hints
-            .iter()
-            .filter_map(|it| Some((it, chain.seat(it.host)?))),
-    );
+    let active = chain.active().iter();
+    let mut seats = Vec::from_iter(active.filter_map(|&host| Some((host, chain.seat(host)?))));
     // A machine may have the address of a dead one that has yet to be evicted.
-    seats.sort_unstable_by_key(|(hint, seat)| {
-        let is_silent = hint.ailment == Some(Ailment::Silent);
-        (seat.machine.address, is_silent, Reverse(seat.changed))
-    });
+    seats.sort_by_key(|(_, seat)| (seat.machine.address, Reverse(seat.changed)));
+    let by_address = seats.chunk_by(|a, b| a.1.machine.address == b.1.machine.address);
+    let rivals = by_address.filter(|it| it.len() > 1).flatten();
+    let rivals = Vec::from_iter(rivals.map(|(host, _)| *host));
+    let running = fleet::answering(&app, &rivals).await;
+    seats.sort_by_key(|(host, seat)| (seat.machine.address, !running.contains(host)));
     seats.dedup_by_key(|(_, seat)| seat.machine.address);
-    seats.sort_unstable_by_key(|(hint, _)| hint.host);
-    seats.retain(|(hint, _)| !listing.available || hint.ailment < Some(Ailment::Stuttering));
-    let peers = seats.into_iter().map(|(hint, seat)| Peer {
-        host: hint.host,
+    seats.sort_by_key(|(host, _)| *host);
+    if listing.available {
+        let _long = connection.begin_long();
+        let available = fleet::available(&app).await?;
+        seats.retain(|(host, _)| available.contains(host));
+    }
+    let peers = seats.into_iter().map(|(host, seat)| Peer {
+        host,
         address: seat.machine.address.to_string(),
-        room: hint.room.filter(|_| listing.available),
-        slow: listing.available && hint.ailment == Some(Ailment::Slow),
     });
     long_answer(&app, &connection, &peers.collect::<Vec<_>>())
 }

@@ -50,18 +50,16 @@ pub fn held(listed: Listed) -> Held {
     }
 }
 
-/// Adds the labels and tenants of the coflows in a host's queues.
+/// Adds the labels of the coflows in a host's queues.
 pub async fn label_queues(app: &App, host: &mut HostInfo) -> Result<(), Refusal> {
     let queued = host.uplink.iter().chain(&host.downlink);
     let ids: Vec<_> = queued.filter_map(|q| q.coflow.map(protocol_id)).collect();
     if !ids.is_empty() {
         let found = select(app, Selection::These(ids)).await?.into_iter();
-        let found: BTreeMap<_, _> = found.map(|listed| (listed.id, listed)).collect();
+        let labels: BTreeMap<_, _> = found.map(|listed| (listed.id, listed.label)).collect();
         for queued in host.uplink.iter_mut().chain(&mut host.downlink) {
-            if let Some(listed) = queued.coflow.and_then(|id| found.get(&protocol_id(id))) {
-                queued.label = convert::label(listed.label.clone());
-                queued.tenant = listed.tenant.clone();
-            }
+            let label = queued.coflow.and_then(|id| labels.get(&protocol_id(id)));
+            queued.label = label.cloned().and_then(convert::label);
         }
     }
     Ok(())

@@ -7,26 +7,18 @@ use std::fmt;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
-use tagflow_api::TenantTraffic;
 use tagflow_protocol::request::{Account, Decided, STAGE_CLASSES_MS};
 
 #[derive(Debug)]
 pub struct Tenants {
     pub accounts: BTreeMap<String, Account>,
-    pub traffic: Vec<TenantTraffic>,
     pub quota_bytes: BTreeMap<String, u64>,
     /// Calls that were answered with an error, by tenant and code.
     pub errors: BTreeMap<(String, String), u64>,
 }
 
 /// A name, its help text, and its value.
-type Reading<T = Account> = (&'static str, &'static str, fn(&T) -> u64);
-
-#[rustfmt::skip]
-const TRAFFIC: [Reading<TenantTraffic>; 2] = [
-    ("tenant_sent_bytes", "A tenant's flow bytes sent to other hosts", |it| it.bytes_sent),
-    ("tenant_received_bytes", "A tenant's flow bytes received from other hosts", |it| it.bytes_received),
-];
+type Reading = (&'static str, &'static str, fn(&Account) -> u64);
 
 #[rustfmt::skip]
 const GAUGES: [Reading; 4] = [
@@ -49,13 +41,6 @@ impl Collector for Tenants {
             for (tenant, account) in &self.accounts {
                 (metric.encode_family(&[("tenant", &**tenant)])?)
                     .encode_gauge(&(value(account) as f64))?;
-            }
-        }
-        for (name, help, value) in TRAFFIC {
-            let mut metric = page.encode_descriptor(name, help, None, MetricType::Counter)?;
-            for traffic in &self.traffic {
-                (metric.encode_family(&[("tenant", &*traffic.tenant)])?)
-                    .encode_counter::<NoLabelSet, _, u64>(&value(traffic), None)?;
             }
         }
         let (name, help) = ("tenant_quota_bytes", "A tenant's max_bytes");

@@ -4,7 +4,6 @@
 mod budget;
 pub mod call;
 mod cipher;
-mod companions;
 mod contest;
 mod crossing;
 mod curve;

@@ -7,11 +7,12 @@ use std::os::unix::fs::MetadataExt;
 
 use super::rights::proc_path;
 
-/// Some kernels show it only to root, and it then counts as off.
+/// Some kernels show it only to root.
 const PROTECTION: &str = "/proc/sys/fs/protected_hardlinks";
 
 pub(super) fn may_be_planted(file: &File, meta: &Metadata) -> io::Result<bool> {
-    let is_protected = || fs::read(PROTECTION).is_ok_and(|it| it.starts_with(b"1"));
+    // A planted link can outlive the others, but that is too little reason to doubt the usual setting.
+    let is_protected = || fs::read(PROTECTION).map_or(meta.nlink() < 2, |it| it.starts_with(b"1"));
     if meta.mode() & 0o444 == 0o444 || is_protected() {
         return Ok(false);
     }

@@ -144,11 +144,6 @@ pub struct Stats {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub retransmits: u64,
-    /// How often this host has found a peer silent, as a hint, and has then heard from it.
-    pub suspicions: u64,
-    pub suspicions_withdrawn: u64,
-    /// How often it has learned that all hosts were told of its own silence.
-    pub suspicions_denied: u64,
     /// How often its stewards have looked at a member, a held call or a batch's sources. Tests bound their work by it.
     pub looks: u64,
 }

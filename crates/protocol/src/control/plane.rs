@@ -314,10 +314,6 @@ impl Plane {
         self.control.set_draining(draining);
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.control.cx.is_draining()
-    }
-
     /// Has the stewards of complete coflows move this host's saved flows to others. The host must be draining.
     /// This too survives a restart. The host can leave once `coflows_unmoved` is 0.
     pub fn set_moving(&mut self, now: Nanos, is_moving: bool) {
@@ -328,11 +324,6 @@ impl Plane {
         self.control.stats()
     }
 
-    /// For checkers: where this host's steward has the coflow's flows, if its chosen log has more entries than were `seen`.
-    pub fn chosen_routes(&self, id: CoflowId, seen: u32) -> Option<control::Routes> {
-        self.control.stewards.get(&id)?.chosen_routes(seen)
-    }
-
     /// The ID of a coflow that this host sends or receives for.
     pub fn coflow_of(&self, ticket: Ticket) -> Option<CoflowId> {
         self.control.coflow_of(ticket)
@@ -341,11 +332,6 @@ impl Plane {
     /// The tenant of a coflow that this host sends or receives for.
     pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
         self.control.tenant_of(ticket)
-    }
-
-    /// The tenant that the transport knows by this hash.
-    pub fn tenant_named(&self, hash: u32) -> Option<&str> {
-        self.control.tenant_named(hash)
     }
 
     /// Stewards act on their messages only here, so give it all the input that is at hand first.

@@ -20,9 +20,6 @@ pub struct Error {
     pub host: Option<HostId>,
     #[n(3)]
     pub retry_after_ms: Option<u64>,
-    /// Set on a [`Code::WrongHost`] that the reader may not expect, since the coflow has spares.
-    #[n(4)]
-    pub is_on_spare: Option<bool>,
 }
 
 impl Error {
@@ -43,29 +40,12 @@ impl Error {
             message,
             host: None,
             retry_after_ms: None,
-            is_on_spare: None,
         }
     }
 
     /// Names the host at fault.
     pub fn at(mut self, host: HostId) -> Self {
         self.host = Some(host);
-        self
-    }
-
-    /// The host that will not take more, if that is what this says.
-    pub fn refuser(&self) -> Option<HostId> {
-        use Code::*;
-        let is_refusal = matches!(
-            self.code,
-            TooLarge | Overloaded | NoSpace | OverQuota | Draining
-        );
-        self.host.filter(|_| is_refusal)
-    }
-
-    /// For a read of a coflow that may have used spares.
-    pub fn on_spare_if(mut self, is_so: bool) -> Self {
-        self.is_on_spare = (is_so && self.code == Code::WrongHost).then_some(true);
         self
     }
 

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use minicbor::{Decode, Encode};
 
-use super::{Error, Moved};
+use super::Error;
 use crate::{CoflowId, HostId, Run, Ticket, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -45,9 +45,6 @@ pub struct Status {
     /// The shortest lease that it can have from now on, or 0 for none. A steward says so until the release.
     #[n(14)]
     pub lease_ms: Option<u64>,
-    /// `None` unless the coflow has spares.
-    #[n(15)]
-    pub moved: Option<Vec<Moved>>,
 }
 
 /// The flows of one receiver, which too few hosts hold.
@@ -101,9 +98,6 @@ pub enum Trouble {
     /// It is far slower than the rest.
     #[n(1)]
     Slow,
-    /// The coflow waits for room there.
-    #[n(2)]
-    Full,
 }
 
 /// One receiver's flows.

@@ -57,8 +57,6 @@ pub(super) struct Coflow {
     pub offered: Sparse<Vec<Offered>>,
     /// Flows that were offered past the allowance, and get no credit until it grows.
     pub held: Sparse<Vec<Handle>>,
-    /// In order, the batches whose flows are held even within it.
-    pub deferred: Sparse<Vec<u32>>,
 }
 
 impl Coflow {
@@ -85,8 +83,6 @@ pub(super) struct Coflows {
     slots: FxHashMap<Ticket, Slot>,
     pub uplink: Queue,
     pub downlink: Queue,
-    /// By tenant, the flow bytes that have crossed the uplink and the downlink for the first time.
-    pub by_tenant: FxHashMap<u32, [u64; 2]>,
     rushes: Rushes,
     due: Due,
     delayed: VecDeque<(Nanos, Ticket, HostId, Side, Report)>,
@@ -101,7 +97,6 @@ impl Coflows {
             slots: FxHashMap::default(),
             uplink: Queue::new(&config),
             downlink: Queue::new(&config),
-            by_tenant: FxHashMap::default(),
             rushes: Rushes::default(),
             due: Due::default(),
             delayed: VecDeque::new(),
@@ -153,11 +148,8 @@ impl Coflows {
             share: Some(0),
             offered: Sparse::default(),
             held: Sparse::default(),
-            deferred: Sparse::default(),
         });
         self.slots.insert(profile.ticket, slot);
-        // A counter that begins at zero shows its first bytes as a rate.
-        self.by_tenant.entry(profile.tenant).or_default();
         if rush::is_worthwhile(&self.config, &profile) {
             (self.rushes).begin(now, &self.config, rank.class.priority);
         }
@@ -209,10 +201,6 @@ impl Coflows {
     pub fn served(&mut self, now: Nanos, side: Side, slot: Slot, peer: HostId, bytes: u64) {
         self.queue_mut(side).served(now, slot, bytes);
         let Coflow { progress, rank, .. } = &self.all[slot];
-        if peer != self.host {
-            let counts = self.by_tenant.entry(progress.profile().tenant).or_default();
-            counts[usize::from(side == Side::Receives)] += bytes;
-        }
         if peer != self.host && rush::is_worthwhile(&self.config, progress.profile()) {
             let (priority, left) = (rank.class.priority, self.queue(side).bytes_left(slot));
             (self.rushes).carried(now, &self.config, priority, bytes, left);

@@ -37,7 +37,6 @@ enum Command {
     Abandon(FlowKey),
     Keep(FlowKey, Box<FlowCopy>),
     Allow(Ticket, u64),
-    Defer(Ticket, Vec<u32>),
     /// Says whether a [`Notice::Closed`] is to follow.
     Close(Ticket, bool),
     StrainedTimeout(Nanos),
@@ -65,10 +64,9 @@ impl Command {
     fn ticket(&self) -> Option<Ticket> {
         match *self {
             Self::Open(ref profile) => Some(profile.ticket),
-            Self::Extend(ticket, _)
-            | Self::Allow(ticket, _)
-            | Self::Defer(ticket, _)
-            | Self::Close(ticket, _) => Some(ticket),
+            Self::Extend(ticket, _) | Self::Allow(ticket, _) | Self::Close(ticket, _) => {
+                Some(ticket)
+            }
             Self::Restore(StoredFlow { key, .. })
             | Self::Send(Outgoing { key, .. })
             | Self::Cancel(key)
@@ -124,8 +122,6 @@ pub enum Question {
     Check,
     /// The same, for saved flows that go to another holder.
     Supply,
-    /// To count what holds it up.
-    Sample,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -290,11 +286,6 @@ impl Port {
         // Each saved flow brings one, and only the last counts.
         (self.commands).pop_back_if(|last| matches!(last, Command::Allow(t, _) if *t == ticket));
         self.command(Command::Allow(ticket, bytes));
-    }
-
-    /// Holds back the new flows of these batches, which are in order, whatever the allowance. An [allowance](Self::allow) must follow.
-    pub fn defer(&mut self, ticket: Ticket, batches: Vec<u32>) {
-        self.command(Command::Defer(ticket, batches));
     }
 
     pub fn close(&mut self, ticket: Ticket) {
@@ -566,7 +557,6 @@ impl Port {
                 self.recount(net, key.ticket);
             }
             Command::Allow(ticket, bytes) => net.allow(ticket, bytes),
-            Command::Defer(ticket, batches) => net.defer(ticket, batches),
             Command::Close(ticket, counted) => {
                 if counted && net.common.coflows.slot(ticket).is_some() {
                     (self.notices).push_back(Notice::Closed(ticket, net.saved(ticket).1));

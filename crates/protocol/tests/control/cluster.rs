@@ -127,13 +127,11 @@ pub struct Cluster {
     pub record_times: BTreeMap<HostId, Nanos>,
     /// Where and when a record's sync was waited for. Records of one instant share theirs.
     pub awaited_syncs: BTreeSet<(HostId, Nanos)>,
-    /// Every control datagram sent, but for those of the hints, which come by themselves.
+    /// Every control datagram sent.
     pub datagrams: Vec<Vec<u8>>,
-    pub hints: Vec<Vec<u8>>,
     /// Each host that reported an unknown message, its peer, and whether it was the sender.
     pub unknown: BTreeSet<(HostId, HostId, bool)>,
     pub disputed: BTreeSet<CoflowId>,
-    pub explained: Vec<tagflow_protocol::request::Explanation>,
     /// The records that each host has written since its last sync.
     unsynced: BTreeMap<HostId, Vec<Overwrite>>,
     replies: BTreeMap<u64, Response>,
@@ -217,10 +215,8 @@ impl Cluster {
             paces: BTreeMap::new(),
             awaited_syncs: BTreeSet::new(),
             datagrams: Vec::new(),
-            hints: Vec::new(),
             unknown: BTreeSet::new(),
             disputed: BTreeSet::new(),
-            explained: Vec::new(),
             unsynced: BTreeMap::new(),
             replies: BTreeMap::new(),
             wake_of: BTreeMap::new(),
@@ -558,9 +554,7 @@ impl Cluster {
 
     pub fn report_space(&mut self, host: HostId) {
         if let Some(&capacity) = self.capacities.get(&host) {
-            // A disk takes its room with it when it is unmounted.
-            let away: u64 = self.disks[&host].away.values().map(|f| f.durable).sum();
-            let free = capacity.checked_sub(self.stored_bytes(host) + away);
+            let free = capacity.checked_sub(self.stored_bytes(host));
             let free = free.expect("the disk is not overfilled");
             self.on(host, |host, now| {
                 host.handle_disk_capacity(now, capacity);
@@ -599,9 +593,6 @@ impl Cluster {
                 return;
             };
             match &packet {
-                Packet::Datagram(bytes) if bytes.starts_with(&[io::kind::CONTROL, 0xff]) => {
-                    self.hints.push(bytes.clone())
-                }
                 Packet::Datagram(bytes) if bytes[0] == io::kind::CONTROL => {
                     self.datagrams.push(bytes.clone())
                 }
@@ -707,7 +698,6 @@ impl Cluster {
                 self.supplies
                     .insert((host, token), flows.into_iter().map(sums).collect());
             }
-            Output::Explained(it) => self.explained.push(*it),
             Output::Disputed(id) => _ = self.disputed.insert(id),
             Output::Name(ticket, id) => _ = disk.names.insert(ticket, id),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),

@@ -2,7 +2,7 @@
 
 use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Verdict};
-use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND, io};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
 
@@ -30,16 +30,12 @@ fn held_coflows_cost_probes_for_each_peer_and_little_else() {
         }
         cluster.sleep(2 * SECOND);
         let before = cluster.total(|stats| stats.bytes_sent);
-        cluster.hints.clear();
         cluster.sleep(240 * SECOND);
-        let hints = cluster.hints.iter().map(|it| it.len() + io::ENVELOPE_BYTES);
-        let all = cluster.total(|stats| stats.bytes_sent) - before;
-        (all / 240, (all - hints.sum::<usize>() as u64) / 240)
+        (cluster.total(|stats| stats.bytes_sent) - before) / 240
     };
-    let ((rest, _), (few, few_but_hints), (many, _)) = (traffic(0), traffic(1), traffic(1_001));
-    assert!(rest < 6 * 200, "{rest} bytes a second at rest");
+    let (few, many) = (traffic(1), traffic(1_001));
     assert!(
-        few - rest < 1_000 && few_but_hints < 1_000 && many - few < 10 * 1_000,
+        few < 1_000 && many - few < 10 * 1_000,
         "{few} and {many} bytes a second"
     );
 }
@@ -78,8 +74,7 @@ fn a_short_stage_whose_client_waits_takes_one_write_and_no_other_call_waits_for_
         assert!(cluster.ok(0, id, Call::Wait).verdict.is_some());
         cluster.hosts[&0].stats().bytes_sent
     };
-    let (waiting, returning) = (sent(1_000), sent(0));
-    assert!(waiting + 5 * 100 < returning, "{waiting} and {returning}");
+    assert!(sent(1_000) + 5 * 100 < sent(0));
 
     let mut cluster = Cluster::new(20);
     let (id, _) = start(&mut cluster, 1_000, true);
@@ -110,37 +105,6 @@ fn only_the_verdict_of_a_short_stage_takes_a_sync_at_every_keeper() {
     cluster.sleep(SECOND);
     assert_eq!(cluster.awaited_syncs.len() - before, 4 + 6 + 4);
     assert_eq!(cluster.total(|stats| stats.coflows_kept), 2 * 6);
-}
-
-#[test]
-fn a_short_stage_takes_no_datagram_that_only_acknowledges() {
-    let mut cluster = Cluster::new(6);
-    short_stage(&mut cluster);
-    cluster.sleep(10 * MILLISECOND);
-    let before = cluster.datagrams.len();
-    short_stage(&mut cluster);
-    cluster.sleep(10 * MILLISECOND);
-    let count = cluster.datagrams.len() - before;
-    // One keeper is asked for nothing but its promise. Those that were spared promise late.
-    let (shares, promise, reports) = (2, 1 + 3 + 2, 1 + 2);
-    let (verdict, release) = (5 + 5 + 1, 3 + 3 + 5);
-    assert_eq!(count, shares + promise + reports + verdict + release);
-}
-
-#[test]
-fn a_late_vote_on_a_verdict_brings_no_more_keepers_into_its_release() {
-    for slow in 1..6 {
-        let mut cluster = Cluster::new(6);
-        short_stage(&mut cluster);
-        cluster.sleep(SECOND);
-        cluster.record_times.insert(slow, SYNC + HOP / 2);
-        let id = cluster.submit(0, shuffle(&[1], &[2]));
-        cluster.ok(0, id, Call::Wait);
-        let before = cluster.awaited_syncs.len();
-        cluster.ok(0, id, Call::Release);
-        cluster.sleep(SECOND);
-        assert_eq!(cluster.awaited_syncs.len() - before, 4, "{slow}");
-    }
 }
 
 #[test]

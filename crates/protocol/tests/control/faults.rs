@@ -319,34 +319,6 @@ fn malformed_datagrams_do_not_stop_a_host() {
     );
 }
 
-#[test]
-fn nor_do_malformed_hints() {
-    let mut cluster = Cluster::new(6);
-    cluster.kill(5);
-    cluster.sleep(5 * SECOND);
-    let (samples, mut rng) = (cluster.hints.clone(), fastrand::Rng::with_seed(1));
-    cluster.boot(5);
-    for round in 0..30_000 {
-        let mut bytes = rng.choice(&samples).unwrap().clone();
-        for _ in 0..rng.usize(..3) {
-            let at = rng.usize(2..bytes.len());
-            bytes[at] = rng.choice([0, 1, 0x7f, 0xff, bytes[at] ^ 1]).unwrap();
-        }
-        let from = rng.u32(..6);
-        cluster.on((from + rng.u32(1..6)) % 6, |host, now| {
-            host.handle_datagram(now, from, &bytes)
-        });
-        if round % 100 == 99 {
-            cluster.sleep(SECOND);
-        }
-    }
-    let id = cluster.submit(0, shuffle(&[1, 2], &[3, 4]));
-    assert_eq!(
-        cluster.ok(5, id, Call::Wait).verdict,
-        Some(Verdict::Complete)
-    );
-}
-
 /// The transport stops pinging a silent peer, and relies on the control plane to say that it is back.
 #[test]
 fn flows_cross_a_healed_cut_within_a_second() {

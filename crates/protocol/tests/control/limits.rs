@@ -168,11 +168,8 @@ fn a_vanished_client_leaves_nothing_and_its_id_expires() {
     );
     // Nothing is left but each host's beats to its four neighbours: two messages and their acknowledgements.
     cluster.datagrams.clear();
-    cluster.hints.clear();
     cluster.sleep(cluster.limits.evict_after);
     assert!(cluster.datagrams.len() <= cluster.hosts.len() * 4 * 10 * 4);
-    // And its question to the next on the ring, once a second.
-    assert!(cluster.hints.len() <= cluster.hosts.len() * 2 * 310);
     // The low-water mark and a tombstone stay.
     assert!(
         cluster

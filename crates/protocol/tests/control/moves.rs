@@ -257,10 +257,8 @@ fn a_restart_asks_only_the_hosts_that_share_a_group() {
     cluster.sleep(5 * SECOND);
     for (host, most) in [(0, 400), (59, 40)] {
         cluster.datagrams.clear();
-        cluster.hints.clear();
         cluster.boot(host);
         cluster.sleep(3 * SECOND);
-        assert!(cluster.hints.len() < 60 * 2 * 3 + 40);
         assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
         assert!(
             cluster.datagrams.len() < most,
@@ -354,61 +352,21 @@ fn a_move_undoes_no_release_that_a_voter_has_missed() {
 }
 
 #[test]
-fn after_a_power_cut_only_a_declaration_excuses_two_voters_or_one_of_fewer_than_six() {
-    for (size, dead) in [(2, 1), (3, 1), (4, 1), (6, 2)] {
+fn only_a_declaration_excuses_a_voter_after_a_power_cut() {
+    for size in [2, 3, 4, 6] {
         let mut cluster = Cluster::new(size);
         let ids = admit(&mut cluster, 0);
-        power_cut(&mut cluster, size - dead);
+        power_cut(&mut cluster, size - 1);
         // The time of an eviction passes.
         cluster.sleep(400 * SECOND);
         assert_eq!(
             ask(&mut cluster, 0, &ids, Call::Status),
             vec![Err(Code::Unavailable); 8]
         );
-        cluster.propose_all((size - dead..size).map(Change::Destroyed));
-        cluster.list = (0..size - dead).collect();
+        destroy(&mut cluster, size - 1);
         assert_eq!(ask(&mut cluster, 0, &ids, Call::Status), vec![Ok(None); 8]);
         await_handovers(&mut cluster);
     }
-}
-
-#[test]
-fn groups_of_six_go_on_without_a_voter_that_a_power_cut_has_killed() {
-    for (size, votes_in_root) in [(6, true), (9, true), (9, false)] {
-        let mut cluster = Cluster::with_groups(size, Groups::few(16));
-        let (ids, root) = (load(&mut cluster), root_voters(&cluster));
-        let dead = (1..size).rfind(|host| root.contains(host) == votes_in_root);
-        let dead = dead.expect("the root has six voters");
-        let open = admit(&mut cluster, 0);
-        power_cut(&mut cluster, 0);
-        (0..size)
-            .filter(|&it| it != dead)
-            .for_each(|it| cluster.boot(it));
-        cluster.sleep(250 * SECOND);
-        let answers = ask(&mut cluster, 0, &open, Call::Status);
-        assert!(answers.contains(&Err(Code::Unavailable)));
-        cluster.sleep(40 * SECOND);
-        assert_eq!(ask(&mut cluster, 0, &open, Call::Status), vec![Ok(None); 8]);
-        cluster.join(size, false);
-        cluster.boot(size);
-        cluster.sleep(400 * SECOND);
-        assert!(!cluster.hosts[&0].chain().is_active(dead));
-        cluster.boot(dead);
-        await_handovers(&mut cluster);
-        assert_all_complete(&mut cluster, dead, &ids);
-    }
-}
-
-#[test]
-fn no_voter_is_excused_beside_one_that_is_known_to_have_lost_its_disk() {
-    let mut cluster = Cluster::new(6);
-    let ids = admit(&mut cluster, 0);
-    (0..6).for_each(|host| cluster.kill(host));
-    cluster.replace(1);
-    [0, 2, 3, 4].into_iter().for_each(|host| cluster.boot(host));
-    cluster.sleep(400 * SECOND);
-    let answers = ask(&mut cluster, 0, &ids, Call::Status);
-    assert_eq!(answers, vec![Err(Code::Unavailable); 8]);
 }
 
 #[test]
@@ -483,12 +441,10 @@ fn neither_a_restart_nor_a_move_sends_a_voter_what_it_has() {
     let mut bytes_of = |change: fn(&mut Cluster)| {
         cluster.sleep(5 * SECOND);
         cluster.datagrams.clear();
-        cluster.hints.clear();
         change(&mut cluster);
         await_handovers(&mut cluster);
         assert_eq!(cluster.hosts[&5].stats().coflows_kept, 3_000);
-        let sent = cluster.datagrams.iter().chain(&cluster.hints);
-        sent.map(Vec::len).sum::<usize>()
+        cluster.datagrams.iter().map(Vec::len).sum::<usize>()
     };
     let restart = bytes_of(|cluster| cluster.boot(5));
     let five_copies = bytes_of(|cluster| cluster.replace(5));

@@ -24,10 +24,8 @@ fn it_does_not_call_on_hundreds_of_silent_hosts_at_once() {
     let mut cluster = Cluster::with_all_groups(300);
     (6..300).for_each(|host| cluster.kill(host));
     cluster.datagrams.clear();
-    cluster.hints.clear();
     cluster.replace(299);
     cluster.sleep(5 * MILLISECOND);
     assert_eq!(cluster.hosts[&299].chain().active().len(), 300);
-    let sent = cluster.datagrams.len() + cluster.hints.len();
-    assert!(sent < 200, "{sent}");
+    assert!(cluster.datagrams.len() < 200, "{}", cluster.datagrams.len());
 }

@@ -15,11 +15,13 @@ fn assert_disputed(cluster: &mut Cluster, id: CoflowId) {
     // Operators hear of it though nobody calls, and the keepers stay calm.
     cluster.disputed.clear();
     cluster.datagrams.clear();
-    cluster.hints.clear();
     cluster.sleep(60 * SECOND);
     assert_eq!(cluster.disputed, [id].into());
-    let sent = cluster.datagrams.len() + cluster.hints.len();
-    assert!(sent < 10_000, "{sent}");
+    assert!(
+        cluster.datagrams.len() < 10_000,
+        "{}",
+        cluster.datagrams.len()
+    );
     for call in [Call::Status, Call::Cancel, locate(0, 0), open()] {
         let error = cluster.refusal(1, id, call);
         assert_eq!(error.code, Code::Unavailable);
@@ -421,21 +423,6 @@ fn a_new_id_is_not_called_expired_after_many_releases_under_fast_clocks() {
     assert!(error.message.contains("issue a new ID"), "{error}");
     let issued = crate::restored::issue(&mut cluster, 0);
     cluster.ok(0, issued, open());
-}
-
-#[test]
-fn an_issued_id_is_then_admitted_though_its_submission_overtakes_the_issuers_word() {
-    let mut cluster = forgetful(3);
-    cluster.clock_jumps = (0..3).map(|host| (host, 8 * HOUR_MS * 1_000_000)).collect();
-    bury(&mut cluster, 2 * TOMBSTONES, 8 * HOUR_MS);
-    cluster.clock_jumps.clear();
-    cluster.network.cuts.extend([(0, 1), (0, 2)]);
-    let issued = crate::restored::issue(&mut cluster, 0);
-    let submission = cluster.start(1, issued, open());
-    cluster.sleep(20 * MILLISECOND);
-    cluster.network.cuts.clear();
-    let answer = cluster.finish(submission);
-    assert!(matches!(answer, Response::Status(_)), "{answer:?}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What must hold at the end of every walk.
 
 use tagflow_protocol::control::membership::Change;
-use tagflow_protocol::request::{Call, Code, Moved, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::*;
 
 use crate::world::*;
@@ -85,16 +85,9 @@ impl World {
     }
 
     fn check_end(&mut self, start: Start, steps: &[Step]) -> Result<(), String> {
-        // A read anywhere passes through its host's disk. With none it is refused, and with too little it waits in vain.
-        let is_roomless = |read: &str, end| {
-            steps.contains(&Step::Fill(Who::Receiver))
-                && read.ends_with(&format!("at host {R}, anywhere: true"))
-                && matches!(end, Some(Err(Code::NoSpace | Code::Unavailable)))
-        };
         for (read, end) in self.read_everywhere(5) {
             if let Some(Err(code)) = end
                 && !matches!(code, Code::HostLost | Code::Unavailable | Code::WrongHost)
-                && !is_roomless(&read, end)
             {
                 return Err(format!("{read} gives {code:?}"));
             }
@@ -102,27 +95,7 @@ impl World {
         self.heal();
         self.c.sleep(70 * SECOND);
         self.check_copies()?;
-        let status = self.c.ok(0, self.id, Call::Status);
-        let (verdict, moved) = (status.verdict, status.moved.unwrap_or_default());
-        let flows_at = |host| -> i64 {
-            let gain = |it: &Moved| i64::from(it.to == host) - i64::from(it.from == host);
-            moved.iter().map(|it| gain(it) * it.flows as i64).sum()
-        };
-        let heirs = moved.iter().map(|it| it.to).filter(|&it| flows_at(it) > 0);
-        let heirs = Vec::from_iter(heirs.chain(steps.contains(&Step::Reroute).then_some(STAND_IN)));
-        let is_rerouted = !moved.is_empty() || steps.contains(&Step::Reroute);
-        // Their hosts all come back, with all that they had.
-        let are_mild = steps.iter().all(|it| {
-            use Step::*;
-            matches!(
-                it,
-                Add | Seal | NewSteward | SlowReads | Cut(_) | Unmount(_) | Fill(_)
-            )
-        });
-        let expected = steps.contains(&Step::Seal).then_some(Verdict::Complete);
-        if start.has_spares() && are_mild && verdict != expected {
-            return Err(format!("a fault that passes ends in {verdict:?}"));
-        }
+        let verdict = self.c.ok(0, self.id, Call::Status).verdict;
         if let Some(Verdict::Failed(error)) = &verdict
             && error.code == Code::DataLost
         {
@@ -135,11 +108,9 @@ impl World {
         {
             // The owner may yet reroute a dead stand-in, whose flows a former receiver has.
             let awaits_owner = verdict == Some(Verdict::Complete)
-                && heirs.iter().any(|it| !self.c.hosts.contains_key(it));
-            if end != Some(Ok(()))
-                && !is_roomless(&read, end)
-                && (!awaits_owner || end == Some(Err(Code::DataLost)))
-            {
+                && !self.c.hosts.contains_key(&STAND_IN)
+                && steps.contains(&Step::Reroute);
+            if end != Some(Ok(())) && (!awaits_owner || end == Some(Err(Code::DataLost))) {
                 return Err(format!("in the end, {read} gives {end:?}"));
             }
         }
@@ -149,8 +120,8 @@ impl World {
         // These are the waits that docs/copies.md allows.
         let must_stay = match verdict {
             Some(Verdict::Complete) => false,
-            None if start == Start::OpenTwoCopies || start.is_independent() => true,
-            _ => is_rerouted,
+            None if matches!(start, Start::OpenTwoCopies | Start::Independent) => true,
+            _ => steps.contains(&Step::Reroute),
         };
         if is_stuck && spares.count() > 1 && !must_stay {
             return Err("a drain never ends".into());

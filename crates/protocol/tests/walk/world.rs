@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tagflow_protocol::control::Name;
 use tagflow_protocol::control::membership::{Change, Groups};
 use tagflow_protocol::io::StoredFlow;
-use tagflow_protocol::request::{Call, Response, Spares};
+use tagflow_protocol::request::{Call, Response};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::*;
 
@@ -25,30 +25,15 @@ pub enum Start {
     Complete,
     Failed,
     Independent,
-    /// These two are open, and have spares.
-    Spared,
-    SparedIndependent,
     TwoCopies,
     OpenTwoCopies,
 }
 
-impl Start {
-    pub fn has_spares(self) -> bool {
-        matches!(self, Spared | SparedIndependent)
-    }
-
-    pub fn is_independent(self) -> bool {
-        matches!(self, Independent | SparedIndependent)
-    }
-}
-
-pub const STARTS: [Start; 8] = [
+pub const STARTS: [Start; 6] = [
     Open,
     Complete,
     Failed,
     Independent,
-    Spared,
-    SparedIndependent,
     TwoCopies,
     OpenTwoCopies,
 ];
@@ -92,34 +77,31 @@ pub enum Step {
     Flip(Who),
     /// It restarts on the disk that it had at the start, which takes no last copy either.
     Revert(Who),
-    /// Another program takes the rest of its disk.
-    Fill(Who),
     /// A late disk brings the flows that it had at the start.
     Bring(Who),
 }
 
 #[rustfmt::skip]
-pub const STEPS: [Step; 28] = [
+pub const STEPS: [Step; 27] = [
     Drain(Receiver), Undrain(Receiver), Leave(Sender), Leave(Receiver), Leave(Heir), SwitchOff(Receiver),
     Reinstall(Receiver), Add, Seal, Cancel, Step::Reroute, NewSteward, SlowReads, Cut(Receiver), Cut(Heir),
     Unmount(Receiver), Unmount(Heir), Destroy(Receiver), Destroy(Heir), Wipe(Receiver), Wipe(Heir),
-    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider), Revert(Receiver), Bring(Receiver), Fill(Receiver),
+    Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider), Revert(Receiver), Bring(Receiver),
 ];
 
 impl Step {
     pub fn may_follow(self, start: Start, steps: &[Self]) -> bool {
-        let is_open = !matches!(start, Complete | Failed | TwoCopies) && !steps.contains(&Cancel);
+        let is_open =
+            matches!(start, Open | Independent | OpenTwoCopies) && !steps.contains(&Cancel);
         !steps.contains(&self)
             && match self {
                 Add => is_open && !steps.contains(&Seal),
                 Seal | Cancel => is_open,
                 Step::Reroute => start != Failed && !steps.contains(&Cancel),
                 SlowReads | Hold(_) => steps.is_empty(),
-                Fill(_) => start.has_spares() && steps.is_empty(),
                 // Otherwise it has given up nothing that could return.
                 Revert(who) | Bring(who) => {
-                    let may_have_moved = start.has_spares() && steps.contains(&Cut(who));
-                    steps.contains(&Drain(who)) || steps.contains(&Step::Reroute) || may_have_moved
+                    steps.contains(&Drain(who)) || steps.contains(&Step::Reroute)
                 }
                 _ => true,
             }
@@ -171,8 +153,7 @@ impl World {
             c.capacities.insert(host, FLOW_BYTES / 2);
             c.report_space(host);
         }
-        c.caller.is_independent = start.is_independent();
-        c.caller.spares = (start.has_spares()).then(|| Spares::Listed(vec![STAND_IN, 6]));
+        c.caller.is_independent = start == Independent;
         c.caller.spare_copies = u8::from(start >= TwoCopies);
         let (id, number, batch) = (c.id(), 0, shuffle(&[S, R], &[R]));
         let submit = Call::Submit {
@@ -189,7 +170,7 @@ impl World {
                 c.ok(STEWARD, id, Call::Wait);
             }
             Failed => _ = c.ok(STEWARD, id, Call::Cancel),
-            _ => {}
+            Open | Independent | OpenTwoCopies => {}
         }
         let mut world = Self {
             ticket: *c.disks[&R].names.keys().next().unwrap(),
@@ -206,7 +187,7 @@ impl World {
             is_sealed: false,
             rerouted: None,
         };
-        if start.is_independent() || start == TwoCopies {
+        if matches!(start, Independent | TwoCopies) {
             world.lose_source(S);
             world.lose_source(R);
         }
@@ -343,11 +324,6 @@ impl World {
                     .on(host, |it, _| it.consult_on_disks(Box::new(doubt)));
                 self.c.sleep(SECOND);
             }
-            Fill(who) => {
-                let host = self.find(who)?;
-                self.c.capacities.insert(host, self.c.stored_bytes(host));
-                self.c.report_space(host);
-            }
             Restart(who) => self.c.boot(self.find(who)?),
             Revert(who) => {
                 let host = self.find(who)?;
@@ -363,8 +339,6 @@ impl World {
                 // No host says that it may stop while a disk is late.
                 self.drained.remove(&host);
                 for found in Vec::from_iter(self.first_disk.flows.values().copied()) {
-                    // It brings the room that they take.
-                    (self.c.capacities.entry(host)).and_modify(|it| *it += found.durable);
                     self.bring(host, found);
                 }
                 self.c.sleep(SECOND);

@@ -3,7 +3,6 @@
 mod commit;
 mod compact;
 mod evacuate;
-mod land;
 mod mend;
 mod prime;
 mod relocate;
@@ -23,7 +22,6 @@ pub use tidy::HOLE_TIDYINGS;
 pub fn run(storage: &Arc<Storage>, job: Job) {
     match job {
         Job::Write(volume, writer, cargo) => write::write(storage, volume, writer, cargo),
-        Job::Index => land::index(storage),
         Job::Prime(volume, writer) => prime::prime(storage, volume, writer),
         Job::Commit(volume, journal, floor) => commit::commit(storage, volume, journal, floor),
         Job::Renew(volume, renewal) => renew::renew(storage, volume, renewal),

@@ -1,7 +1,5 @@
 //! `tagflow add`: adds a batch of flows to an open coflow.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use tagflow_api::{Batch, CoflowId, Submission};
 
@@ -18,9 +16,6 @@ pub struct Args {
     /// The task that it is an attempt at. The first of a task's batches to be saved supersedes the others
     #[arg(long, value_name = "N")]
     task: Option<u32>,
-    /// It is the last batch, so seal the coflow with it
-    #[arg(long, conflicts_with = "task")]
-    seal: bool,
     #[command(flatten)]
     manifest: ManifestArgs,
     #[command(flatten)]
@@ -56,11 +51,6 @@ pub fn run(args: Args) -> Result<()> {
         );
         let status = match args.task {
             Some(task) => client.add_attempt(args.id, args.batch, task, batch).await?,
-            None if args.seal => {
-                client
-                    .add_last(args.id, args.batch, batch, Duration::ZERO)
-                    .await?
-            }
             None => client.add(args.id, args.batch, batch).await?,
         };
         warn_if_unbound(&status);

@@ -19,18 +19,9 @@ pub const STALLED: &str =
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Connect {
-    /// The daemon's socket, or http(s)://HOST:PORT [default: /run/tagflow/api.sock, or else the local cluster]
-    #[arg(long, global = true, env = "TAGFLOW_SOCKET", value_name = "PATH")]
+    /// The daemon's socket, or http://HOST:PORT [default: /run/tagflow/api.sock, or else the local cluster]
+    #[arg(long, global = true, env = "TAGFLOW_SOCKET", value_name = "PATH", value_parser = endpoint)]
     socket: Option<Endpoint>,
-    /// Other daemons, with commas between, for the calls that any host can take while that one is away or stalls
-    #[arg(
-        long,
-        global = true,
-        env = "TAGFLOW_OTHERS",
-        value_name = "LIST",
-        value_delimiter = ','
-    )]
-    others: Vec<Endpoint>,
     /// Talk to this host of the local cluster
     #[arg(long, global = true, value_name = "N")]
     host: Option<HostId>,
@@ -43,6 +34,16 @@ pub struct Connect {
     /// A tenant's token, which TCP needs
     #[arg(long, global = true, env = "TAGFLOW_TOKEN", hide_env_values = true)]
     token: Option<String>,
+}
+
+fn endpoint(text: &str) -> Result<Endpoint, &'static str> {
+    let Ok(endpoint) = text.parse();
+    match text.starts_with("https://") {
+        true => {
+            Err("the command speaks no TLS: name the near end of a tunnel, as http://HOST:PORT")
+        }
+        false => Ok(endpoint),
+    }
 }
 
 /// A daemon that has answered.
@@ -81,8 +82,8 @@ impl Connect {
             |cluster| matches!(&endpoint, Endpoint::Unix(path) if path.starts_with(cluster.dir())),
         );
         // A wrong address should fail at once. Only a daemon that has answered is waited for.
-        let client = self.client(endpoint).with_others(self.others.clone());
-        let health = timeout(FIRST_ANSWER, client.health_of_any()).await.ok();
+        let client = self.client(endpoint);
+        let health = timeout(FIRST_ANSWER, client.health()).await.ok();
         match health.with_context(|| {
             format!(
                 "the daemon at {} does not answer: is it paused?",

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use tagflow_api::{
-    Cause, Holder, Holdup, Moved, Obstacle, Risk, State, Status, Trouble, TroubleKind, Unfitness,
-};
+use tagflow_api::{Cause, Holder, Holdup, Obstacle, Risk, State, Status, Trouble, TroubleKind};
 use tagflow_measure::report::bytes;
 
 use crate::output::plain;
@@ -34,26 +32,7 @@ pub fn status(status: &Status) -> String {
             .iter()
             .map(|it| format!("\n  at risk: {}", risk(it))),
     );
-    let moves = String::from_iter(status.moved.iter().map(|it| format!("\n  {}", moved(it))));
-    format!("{state}{copies}{time}{released}{label}{moves}{risks}")
-}
-
-pub fn moved(
-    &Moved {
-        from,
-        to,
-        why,
-        flows,
-    }: &Moved,
-) -> String {
-    let why = match why {
-        Unfitness::Silent => "did not answer",
-        Unfitness::Slow => "was far slower than the rest",
-        Unfitness::Full => "had no room",
-        Unfitness::Refused => "refused them",
-        Unfitness::Other => "was in trouble",
-    };
-    format!("host {to} has taken {flows} flows of host {from}, which {why}")
+    format!("{state}{copies}{time}{released}{label}{risks}")
 }
 
 pub fn risk(risk: &Risk) -> String {
@@ -90,7 +69,6 @@ pub fn trouble(&Trouble { host, kind }: &Trouble) -> String {
     match kind {
         TroubleKind::Silent => format!("host {host} is not answering"),
         TroubleKind::Slow => format!("host {host} is far slower than the rest"),
-        TroubleKind::Full => format!("host {host} has no room"),
         TroubleKind::Other => format!("host {host} is in trouble"),
     }
 }

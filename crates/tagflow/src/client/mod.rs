@@ -5,7 +5,6 @@ mod binding;
 pub mod connect;
 pub mod describe;
 mod destination;
-mod explain;
 pub mod flows;
 pub mod follow;
 mod holder;

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 use anyhow::Result;
 use tagflow_api::{Client, Endpoint, Estimate, Extent, HostId, Sender, Shuffle, Submission};
@@ -16,14 +15,7 @@ pub async fn add_estimate(client: &Client, manifest: &mut Submission) -> Result<
     let is_wanted = manifest.estimate.is_none() && !manifest.open;
     if is_wanted && matches!(client.endpoint(), Endpoint::Unix(_)) {
         let mut measured = manifest.clone();
-        // Only its own daemon knows which they are, and another may have to take the call.
-        let patience = if client.has_others() {
-            Duration::from_millis(500)
-        } else {
-            Duration::MAX
-        };
-        let here = tokio::time::timeout(patience, hosts_here(client)).await;
-        declare_for(&here.unwrap_or(Ok(BTreeSet::new()))?, &mut measured);
+        declare_for(&hosts_here(client).await?, &mut measured);
         manifest.estimate = estimate(&measured);
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tagflow_api::{CoflowId, Spares, State};
+use tagflow_api::{CoflowId, State};
 
 use super::binding::{BindingArgs, warn_if_unbound};
 use super::connect::{Connect, prompt};
@@ -14,7 +14,7 @@ use super::{sizes, wait};
 pub struct Args {
     #[command(flatten)]
     manifest: ManifestArgs,
-    /// Leave it open, to `add` batches and then `seal` it. Any flows that are given here are batch 0
+    /// Admit it with no flows yet, to `add` batches and then `seal` it
     #[arg(long)]
     open: bool,
     /// Open it so that each batch is saved, fails or is withdrawn on its own
@@ -35,10 +35,6 @@ pub struct Args {
     /// With 2, it is complete only once two hosts have every flow, in two racks where there are any
     #[arg(long, value_name = "N")]
     copies: Option<u8>,
-    /// Hosts, with commas between, or `stable` for any stable one. They take the flows of a receiver that is dead,
-    /// stuttering, far too slow or full. With `none`, a full one is only waited for
-    #[arg(long, value_name = "HOSTS", value_parser = spares)]
-    spares: Option<Spares>,
     /// Wait for the verdict
     #[arg(long, conflicts_with = "open")]
     wait: bool,
@@ -46,16 +42,6 @@ pub struct Args {
     binding: BindingArgs,
     #[command(flatten)]
     connect: Connect,
-}
-
-fn spares(text: &str) -> Result<Spares, &'static str> {
-    match text {
-        "stable" => Ok(Spares::STABLE),
-        "none" => Ok(Spares::Hosts(Vec::new())),
-        _ => (text.split(',').map(str::parse).collect::<Result<_, _>>())
-            .map(Spares::Hosts)
-            .map_err(|_| "expected hosts such as 4,5, or stable, or none"),
-    }
 }
 
 pub fn run(mut args: Args) -> Result<()> {
@@ -66,7 +52,6 @@ pub fn run(mut args: Args) -> Result<()> {
     manifest.independent |= args.independent;
     manifest.label = args.label.or(manifest.label);
     manifest.copies = args.copies.or(manifest.copies);
-    manifest.spares = args.spares.or(manifest.spares);
     manifest.priority = args.priority.or(manifest.priority);
     manifest.lease_ms = args
         .lease

@@ -1,4 +1,4 @@
-//! `tagflow why`: says what a coflow is waiting behind, or where its time went.
+//! `tagflow why`: says what a coflow is waiting behind.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use anyhow::Result;
 use tagflow_api::{Cause, Client, CoflowId, Holdup, Obstacle, State};
 
 use super::connect::{Connect, prompt};
-use super::{describe, explain};
+use super::describe;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,9 +23,6 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", describe::status(&status));
         if status.state == State::Open {
             println!("It cannot complete until it is sealed.");
-        }
-        if status.state.is_verdict() {
-            explain::print(&client, &status).await;
         }
         for holdups in alike(&status.holdups) {
             let hosts: Vec<_> = holdups

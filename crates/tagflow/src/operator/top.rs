@@ -1,13 +1,11 @@
 //! `tagflow top`: a live view of one host's links and queues.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::Result;
 use console::{Term, style, truncate_str};
-use tagflow_api::{Counters, HostInfo, Queued, TenantTraffic, limits};
+use tagflow_api::{Counters, HostInfo, Queued, limits};
 use tagflow_measure::report::bytes;
 
 use crate::client::connect::Connect;
@@ -15,8 +13,7 @@ use crate::output::plain;
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// The lines of a frame that are not queue entries or warnings.
-const FIXED_LINES: usize = 13;
-const MOST_TENANTS: usize = 4;
+const FIXED_LINES: usize = 11;
 const BAR_CELLS: usize = 20;
 
 #[derive(clap::Args)]
@@ -106,50 +103,28 @@ fn frame(before: &HostInfo, now: &HostInfo) -> String {
         ("uplink", rate(|c| c.wire_bytes_sent), &now.uplink),
         ("downlink", rate(|c| c.wire_bytes_received), &now.downlink),
     ];
-    for (way, (name, rate, queue)) in links.into_iter().enumerate() {
+    for (name, rate, queue) in links {
         let capacity = now.link_bytes_per_s.max(1) as f64;
         let filled = ((rate / capacity * BAR_CELLS as f64).round() as usize).min(BAR_CELLS);
         let _ = write!(
             text,
-            "\n{:<8} [{:<BAR_CELLS$}] {:.3} of {} Gbps\n{}{}",
+            "\n{:<8} [{:<BAR_CELLS$}] {:.3} of {} Gbps\n{}",
             style(name).bold(),
             "#".repeat(filled),
             rate * 8e-9,
             capacity * 8.0 / 1e9,
-            tenants(before, now, way, seconds),
             table(queue),
         );
     }
     text
 }
 
-/// The busiest tenants on the uplink or the downlink, as a line.
-fn tenants(before: &HostInfo, now: &HostInfo, way: usize, seconds: f64) -> String {
-    let count = |it: &TenantTraffic| [it.bytes_sent, it.bytes_received][way];
-    let earlier = BTreeMap::from_iter(before.tenants.iter().map(|it| (&it.tenant, count(it))));
-    let mut moved = Vec::from_iter(now.tenants.iter().map(|it| {
-        let earlier = earlier.get(&it.tenant).copied().unwrap_or(0);
-        (Reverse(count(it).saturating_sub(earlier)), &it.tenant)
-    }));
-    moved.retain(|(Reverse(bytes), _)| *bytes > 0);
-    moved.sort_unstable();
-    let busiest = moved.iter().take(MOST_TENANTS);
-    let rates = Vec::from_iter(busiest.map(|(Reverse(bytes), tenant)| {
-        format!("{} {:.3}", plain(tenant), *bytes as f64 * 8e-9 / seconds)
-    }));
-    match rates.is_empty() {
-        true => String::new(),
-        false => format!("  Gbps by tenant: {}\n", rates.join(", ")),
-    }
-}
-
 fn table(queue: &[Queued]) -> String {
     if queue.is_empty() {
         return "  nothing queued\n".into();
     }
-    let row = |[id, flows, left, moved, idle, tenant, label]: [&str; 7]| {
-        let line =
-            format!("  {id:<36} {flows:>7} {left:>10} {moved:>10} {idle:>9}  {tenant:<10} {label}");
+    let row = |[id, flows, left, moved, idle, label]: [&str; 6]| {
+        let line = format!("  {id:<36} {flows:>7} {left:>10} {moved:>10} {idle:>9}  {label}");
         plain(line.trim_end())
     };
     let mut text = format!(
@@ -160,7 +135,6 @@ fn table(queue: &[Queued]) -> String {
             "left",
             "moved",
             "unserved",
-            "tenant",
             "label"
         ]))
         .dim()
@@ -177,7 +151,6 @@ fn table(queue: &[Queued]) -> String {
             &bytes(entry.bytes_left),
             &bytes(entry.bytes_moved),
             &idle,
-            entry.tenant.as_deref().unwrap_or_default(),
             &Vec::from_iter(notes.into_iter().flatten()).join(" "),
         ]);
         text.push('\n');
@@ -191,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_frame_shows_the_rate_between_two_readings() {
-        let mut before = HostInfo {
+        let before = HostInfo {
             link_bytes_per_s: 125_000_000,
             ..HostInfo::default()
         };
@@ -200,22 +173,9 @@ mod tests {
             ..before.clone()
         };
         now.counters.wire_bytes_received = 125_000_000;
-        let traffic = |tenant: &str, bytes_received| TenantTraffic {
-            tenant: tenant.into(),
-            bytes_sent: 0,
-            bytes_received,
-        };
-        before.tenants = vec![traffic("ads", 50_000_000), traffic("idle", 7)];
-        now.tenants = [("ads", 75_000_000), ("etl", 100_000_000), ("idle", 7)]
-            .map(|(tenant, bytes)| traffic(tenant, bytes))
-            .into();
         let text = console::strip_ansi_codes(&frame(&before, &now)).into_owned();
         assert!(
             text.contains("downlink [##########          ] 0.500 of 1 Gbps"),
-            "{text}"
-        );
-        assert!(
-            text.contains("Gbps\n  Gbps by tenant: etl 0.400, ads 0.100\n"),
             "{text}"
         );
     }

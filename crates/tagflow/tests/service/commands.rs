@@ -23,28 +23,6 @@ fn assert_says(text: &str, parts: &[&str]) {
 }
 
 #[test]
-fn an_opening_brings_the_first_batch_and_the_last_one_seals() {
-    let site = Site::running(3, 1.0);
-    let (a, b) = (site.source("a", 30_000).1, site.source("b", 500).1);
-    let id = site.run(0, "submit --open --flow 0:1:in/a").unwrap();
-    let open = status(&site, &id);
-    assert_eq!(
-        (&open["state"], &open["flows"]),
-        (&json!("open"), &json!(1))
-    );
-    for host in [2, 0] {
-        let line = format!("add {id} 5 --seal --flow 2:1:in/b");
-        site.run(host, &line).unwrap();
-    }
-    site.run(0, &format!("wait {id}")).unwrap();
-    site.run(1, &format!("read {id} 0 5/0 --into out")).unwrap();
-    assert!(fs::read(site.path("out/0-0")).unwrap() == a);
-    assert!(fs::read(site.path("out/5-0")).unwrap() == b);
-    let refusal = site.run(0, "submit --independent --flow 0:1:in/a");
-    assert_says(&refusal.unwrap_err(), &["independent", "in batches"]);
-}
-
-#[test]
 fn files_come_back_identical_and_every_command_can_be_repeated() {
     let site = Site::running(4, 1.0);
     let (a, b) = (site.source("a", 3_000_000).1, site.source("b", 0).1);

@@ -18,7 +18,7 @@ use crate::site::{Site, block_on, until};
 const CHECK: &str = "check --config host-0/tagflow.toml";
 
 #[track_caller]
-pub fn assert_says(text: &str, parts: &[&str]) {
+fn assert_says(text: &str, parts: &[&str]) {
     for part in parts {
         assert!(text.contains(part), "no {part:?} in:\n{text}");
     }
@@ -195,7 +195,7 @@ fn a_search_finds_a_coflow_whose_steward_and_keepers_are_dead() {
     });
 }
 
-pub fn metrics(site: &Site, token: &str) -> String {
+fn metrics(site: &Site, token: &str) -> String {
     let (mut stream, mut page) = (UnixStream::connect(site.socket(0)).unwrap(), String::new());
     let call = format!("GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token:x<16}\r\n\r\n");
     stream.write_all(call.as_bytes()).unwrap();

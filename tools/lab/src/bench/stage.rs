@@ -159,8 +159,7 @@ impl Stage {
 
     /// Submits the stage and waits for it to complete.
     pub async fn run(&self, rig: &Rig) -> Result<Timing> {
-        // Its files are left alone until the verdict, so none need be read twice.
-        let client = rig.client(self.home).clone().allowing_unbound(true);
+        let client = rig.client(self.home);
         let start = Instant::now();
         client.submit(self.id, &self.submission).await?;
         let admitted = start.elapsed();

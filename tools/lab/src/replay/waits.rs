@@ -130,7 +130,6 @@ mod tests {
                         priority: 0,
                         overdue: false,
                         label: None,
-                        tenant: None,
                         coflow: Some(id),
                         ticket: Ticket { micros: 0, host: 0 },
                         rank: 0,

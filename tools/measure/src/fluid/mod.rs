@@ -1,22 +1,17 @@
 //! A fluid model of published schedulers on a perfect network, as a yardstick. It shares no code
-//! with the protocol. `README.md` has its rules.
+//! with the protocol. `docs/performance/fluid-model.md` has its rules.
 
-mod feed;
 mod fill;
 mod network;
-mod rank;
 mod schedulers;
 #[cfg(test)]
 mod tests;
 
-use self::feed::Listed;
-pub use self::feed::{Arrival, Feed, Transfer};
 use self::fill::Filler;
 pub use self::network::{Network, Slump};
-use self::rank::Standing;
 pub use self::schedulers::Scheduler;
 use crate::report::{Conditions, Kind, Outcome, Report, StageResult};
-use crate::workload::Workload;
+use crate::workload::{Stage, Workload};
 
 /// A flow with less than this many bytes left has ended.
 const ENDED: f64 = 0.5;
@@ -32,15 +27,16 @@ struct Flow {
     from: u32,
     to: u32,
     ready: bool,
-    ready_at: f64,
-    connections: f64,
+    /// Its sender's entry in the stage.
+    sender: u32,
     left: f64,
     rate: f64,
 }
 
 /// A stage under way. Times are in seconds.
-struct Active {
+struct Active<'a> {
     number: usize,
+    stage: &'a Stage,
     start: f64,
     /// It ends no sooner than this.
     end: f64,
@@ -49,30 +45,34 @@ struct Active {
     /// The shortest step that its flows can cause.
     grain: f64,
     sent: f64,
-    standing: Standing,
     flows: Vec<Flow>,
 }
 
-impl Active {
-    fn new(arrival: Arrival, start: f64, grain_share: f64) -> Self {
-        let flow = |transfer: &Transfer| Flow {
-            from: transfer.from,
-            to: transfer.to,
-            ready: false,
-            ready_at: start + transfer.ready,
-            connections: transfer.connections,
-            left: transfer.bytes,
-            rate: 0.0,
-        };
+impl<'a> Active<'a> {
+    fn new(number: usize, stage: &'a Stage, start: f64, grain: f64) -> Self {
+        let mut flows = Vec::new();
+        for (entry, sender) in stage.senders.iter().enumerate() {
+            let lengths = stage.receivers.iter().zip(stage.sent_by(entry));
+            let crossing = lengths.filter(|(to, bytes)| to.host != sender.host && *bytes > 0);
+            flows.extend(crossing.map(|(receiver, bytes)| Flow {
+                from: sender.host,
+                to: receiver.host,
+                ready: false,
+                sender: entry as u32,
+                left: bytes as f64,
+                rate: 0.0,
+            }));
+        }
+        let latest_ms = stage.senders.iter().map(|sender| sender.ready_ms);
         Self {
-            number: arrival.number,
+            number,
+            stage,
             start,
-            end: start + arrival.least,
+            end: start + latest_ms.fold(0.0, f64::max) / 1e3,
             next_ready: start,
-            grain: grain_share * arrival.alone,
+            grain,
             sent: 0.0,
-            standing: Standing::default(),
-            flows: arrival.transfers.iter().map(flow).collect(),
+            flows,
         }
     }
 
@@ -82,9 +82,10 @@ impl Active {
         }
         self.next_ready = f64::INFINITY;
         for flow in self.flows.iter_mut().filter(|flow| !flow.ready) {
-            flow.ready = flow.ready_at <= now;
+            let at = self.start + self.stage.senders[flow.sender as usize].ready_ms / 1e3;
+            flow.ready = at <= now;
             if !flow.ready {
-                self.next_ready = self.next_ready.min(flow.ready_at);
+                self.next_ready = self.next_ready.min(at);
             }
         }
     }
@@ -96,13 +97,11 @@ impl Active {
             (soonest, total) = (soonest.min(flow.left / flow.rate), total + flow.rate);
         }
         let demoted = (demotion + ENDED - self.sent) / total;
-        let change = soonest.min(self.standing.until_overdue());
         self.next_ready
-            .min(now + change.max(self.grain).min(demoted))
+            .min(now + soonest.max(self.grain).min(demoted))
     }
 
     fn advance(&mut self, now: f64, seconds: f64) {
-        self.standing.advance(seconds);
         self.flows.retain_mut(|flow| {
             let rate = std::mem::take(&mut flow.rate);
             let moved = flow.left.min(rate * seconds);
@@ -130,30 +129,27 @@ pub fn completion_ms(
     scheduler: Scheduler,
     step_ms: f64,
 ) -> Vec<f64> {
-    let mut listed = Listed::new(workload, network);
-    run(&mut listed, network, scheduler, step_ms);
-    listed.completion_ms
-}
-
-/// Runs every stage that `feed` gives.
-pub fn run(feed: &mut impl Feed, network: &Network, scheduler: Scheduler, step_ms: f64) {
+    let arrival = |stage: &Stage| stage.arrival_ms / 1e3;
     let [grain_share, age_share] =
         [GRAIN_SHARE, AGE_SHARE].map(|it| if step_ms > 0.0 { it } else { 0.0 });
+    let mut waiting = workload.stages.iter().enumerate().peekable();
     let (mut active, mut filler) = (Vec::new(), Filler::new(network));
-    let mut now = 0.0;
-    while feed.next_arrival().is_finite() || !active.is_empty() {
+    let (mut times, mut now) = (vec![0.0; workload.stages.len()], 0.0);
+    while waiting.peek().is_some() || !active.is_empty() {
         // A stage that came within the last step starts now, and its clock with it.
-        while feed.next_arrival() <= now {
-            active.push(Active::new(feed.take(), now, grain_share));
+        while let Some((number, stage)) = waiting.next_if(|(_, stage)| arrival(stage) <= now) {
+            let grain = grain_share * stage.alone_ms(network.link_rate as u64) / 1e3;
+            active.push(Active::new(number, stage, now, grain));
         }
         active.iter_mut().for_each(|stage| stage.wake_senders(now));
-        for stage in active.extract_if(.., |stage| stage.flows.is_empty()) {
-            feed.ended(stage.number, stage.end - stage.start);
-        }
+        active.retain(|stage| {
+            times[stage.number] = (stage.end - stage.start) * 1e3;
+            !stage.flows.is_empty()
+        });
         scheduler.allot(network, &network.rates(now), &mut filler, &mut active);
 
         let event = |s: &Active| s.next_event(now, scheduler.next_demotion(network, s.sent));
-        let events = active.iter().map(event).chain([feed.next_arrival()]);
+        let events = (active.iter().map(event)).chain(waiting.peek().map(|next| arrival(next.1)));
         let next = events.fold(network.next_change(now), f64::min);
         assert!(
             next.is_finite() || active.is_empty(),
@@ -165,6 +161,7 @@ pub fn run(feed: &mut impl Feed, network: &Network, scheduler: Scheduler, step_m
         (active.iter_mut()).for_each(|stage| stage.advance(now, then - now));
         now = then;
     }
+    times
 }
 
 /// The same as a report, which compares with those of simulated and real runs.

@@ -5,7 +5,7 @@ use std::fmt;
 
 use super::fill::{Claim, Filler};
 use super::network::{Link, Network};
-use super::{Active, Flow, rank};
+use super::{Active, Flow};
 
 /// Aalo's first queue holds a stage until it has sent this many seconds of one link, and each next
 /// one until this many times more.
@@ -24,8 +24,6 @@ pub enum Scheduler {
     Aalo,
     /// Central, and knows every size
     Sincronia,
-    /// Tagflow's default order, with every size declared
-    Tagflow,
 }
 
 impl fmt::Display for Scheduler {
@@ -45,13 +43,7 @@ impl Scheduler {
     ) {
         filler.reset(rates);
         match self {
-            Self::Fair => fill(filler, stages, 0..stages.len(), |flow| flow.connections),
-            Self::Tagflow => {
-                for stage in rank::order(network, rates.len(), stages) {
-                    fill(filler, stages, [stage], |flow| flow.left);
-                }
-                rank::share_out(network, rates.len(), stages);
-            }
+            Self::Fair => fill(filler, stages, 0..stages.len(), |_| 1.0),
             Self::Sincronia => {
                 for stage in sincronia_order(network, rates, stages) {
                     fill(filler, stages, [stage], |flow| flow.left);
@@ -88,7 +80,7 @@ impl Scheduler {
     }
 }
 
-fn claims(stages: &[Active], stage: usize) -> impl Iterator<Item = (Claim, &Flow)> {
+fn claims<'a>(stages: &'a [Active], stage: usize) -> impl Iterator<Item = (Claim, &'a Flow)> {
     let ready = (0..).zip(&stages[stage].flows).filter(|(_, f)| f.ready);
     ready.map(move |(place, flow)| {
         let claim = Claim {

@@ -40,17 +40,6 @@ fn a_small_stage_meets_a_large_one() {
     assert_eq!(seconds(&stages, Baraat), [20.5, 1.0]);
     assert_eq!(seconds(&stages, Aalo), [20.5, 0.5]);
     assert_eq!(seconds(&stages, Sincronia), [20.5, 0.5]);
-    assert_eq!(seconds(&stages, Tagflow), [20.5, 0.5]);
-}
-
-#[test]
-fn tagflow_lets_an_overdue_stage_pass_smaller_ones() {
-    let mut stages = vec![(0, "[[0, 1, 0]]", "[[3, 3000]]")];
-    stages.extend((0..40).map(|second| (second, "[[1, 1, 0]]", "[[3, 1000]]")));
-    // Half of the link would carry its bytes twice in 12 s. Then only overdue ones pass it.
-    let took = seconds(&workload(&stages), Tagflow)[0];
-    assert!((15.0..25.0).contains(&took), "{took}");
-    assert_eq!(seconds(&workload(&stages), Sincronia)[0], 43.0);
 }
 
 #[test]

@@ -233,7 +233,6 @@ fn resumes(history: &History) -> Breaches {
             Event::ReadsFail { host } => _ = misreading.insert(*host, f64::INFINITY),
             Event::ReadsRecover { host } => _ = misreading.insert(*host, at),
             Event::Discarded { flow } => dropped.extend(vouched.remove_entry(flow)),
-            Event::MoveAtRisk { flow } => _ = dropped.remove(flow),
             Event::Stored {
                 flow, acknowledged, ..
             } => {

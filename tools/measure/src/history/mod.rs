@@ -129,10 +129,6 @@ pub enum Event {
     Withheld {
         coflow: Coflow,
     },
-    /// The flow was moved off its receiver, and a lost quorum has left a settled verdict that may not know of that.
-    MoveAtRisk {
-        flow: Flow,
-    },
     /// A call got an answer that can never be right for it.
     Wrong {
         coflow: Coflow,

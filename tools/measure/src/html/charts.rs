@@ -213,7 +213,7 @@ fn hint(stage: &StageResult) -> String {
     )
 }
 
-pub fn round_duration(ms: f64) -> String {
+fn round_duration(ms: f64) -> String {
     if ms > 0.0 && ms < 1e3 {
         format!("{} ms", tidy(ms))
     } else {

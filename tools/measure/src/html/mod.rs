@@ -1,15 +1,13 @@
 //! A self-contained page that compares runs of one workload. It has no script and loads nothing.
 
 mod charts;
-pub mod plot;
+mod plot;
 
 use html_escape::encode_safe as escape;
 
 use crate::report::{self, Report, bytes, count};
 
-pub use charts::{colour, gain_by_load, round_duration};
-
-pub const STYLE: &str = include_str!("style.css");
+pub use charts::gain_by_load;
 
 /// How many violations and unfinished stages of each run are spelled out.
 const LISTED: usize = 20;
@@ -23,7 +21,7 @@ pub fn page(reports: &[Report]) -> String {
     format!(
         "<!doctype html>\n<html lang='en'><head><meta charset='utf-8'>\
          <meta name='viewport' content='width=device-width'><title>Tagflow: {name}</title>\
-         <style>{STYLE}</style></head><body>\n\
+         <style>{style}</style></head><body>\n\
          <h1>{name}<span class='kind'>{kind}</span></h1>\
          <p>{stages} stages, {flows} flows, {bytes}. {conditions}.</p>\n{table}{trouble}\
          <div class='pair'><section><h2>Completion times</h2>\
@@ -32,6 +30,7 @@ pub fn page(reports: &[Report]) -> String {
          <p>Completion over time alone. Lines join the medians of each tenth by size.</p>{slowdowns}</section></div>\
          {timelines}</body></html>\n",
         name = escape(&first.conditions.workload),
+        style = include_str!("style.css"),
         kind = first.kind,
         stages = count(first.stages.len() as u64),
         flows = count(total(|stage| stage.flows)),

@@ -79,13 +79,11 @@ impl Chaos<'_> {
             }
             Ailment::Hangs => {
                 self.recorder.record(world.now, Event::DiskHangs { host });
-                self.saved.hangs.insert(host, (world.now, world.now));
                 world.change_disk(host, |disk| disk.hangs = true);
             }
             Ailment::TimesOut => world.input(host, Input::DiskHealth),
             Ailment::Answers => {
                 self.recorder.record(world.now, Event::DiskAnswers { host });
-                (self.saved.hangs.entry(host)).and_modify(|it| it.1 = world.now);
                 world.change_disk(host, |disk| disk.hangs = false);
                 world.input(host, Input::DiskHealth);
             }

@@ -42,7 +42,7 @@ impl Job<'_> {
     /// The sender entries that are not late, that this call named, and that no reroute may have moved since.
     fn named_by(&self, ask: Ask) -> Vec<usize> {
         let entries = match ask {
-            Ask::Submit if self.submits_batch => Vec::from_iter(self.batches[0].entries.clone()),
+            Ask::Submit if self.whole => Vec::from_iter(self.batches[0].entries.clone()),
             Ask::Add(part) => Vec::from_iter(self.batches[part].entries.clone()),
             Ask::Reroute => Vec::from_iter(
                 self.attempt

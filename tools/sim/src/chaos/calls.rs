@@ -1,7 +1,5 @@
 //! Makes the jobs' calls, repeats them at other hosts, and records the answers.
 
-use std::collections::BTreeSet;
-
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
     Caller, Code, Error, HolderState, Holdup, Location, Request, RequestId, Response, Status,
@@ -223,9 +221,7 @@ impl Chaos<'_> {
             coflow: job.id,
             caller: Caller {
                 spare_copies: job.spare_copies,
-                spares: job.routes.as_ref().map(|it| it.spares.clone()),
                 allows_unbound: allows_unbound(number),
-                seals: (job.sealed_by == Some(ask)).then_some(true),
                 ..Caller::default()
             },
             call: job.call(number, ask),
@@ -237,11 +233,7 @@ impl Chaos<'_> {
         );
         self.calls.insert(id, call);
         // A loan waits for the verdict, and the job seals only once this read has ended.
-        let has_moved = self.jobs[number]
-            .routes
-            .as_ref()
-            .is_some_and(|it| it.has_moved);
-        if self.jobs[number].whole || self.jobs[number].phase != Phase::Rerouting || has_moved {
+        if self.jobs[number].whole || self.jobs[number].phase != Phase::Rerouting {
             self.perhaps_borrow(world, (host, id), &mut request);
         }
         world.input(host, Input::Request(id, Box::new(request)));
@@ -412,9 +404,9 @@ impl Chaos<'_> {
             }
             // An old disk's copy may have lost all that could prove it, which the error then says.
             _ => holders.find(|it| {
-                let is_unprovable = error.message.contains(&format!(
-                    "host {it} has a copy of the flow that may not be the verdict's"
-                )) && self.saved.came_back_with(*it, job.ticket, flow)
+                let is_unprovable = error.message.contains("may not be the verdict's")
+                    && error.host == Some(*it)
+                    && self.saved.came_back_with(*it, job.ticket, flow)
                     && job.files[job.entry_of(flow)].version > 0;
                 error.code == Code::DataLost && !is_unprovable
             }),
@@ -474,14 +466,6 @@ impl Chaos<'_> {
             return self.wrong(now, call, "a release that no one asked for".into());
         }
         let job = &mut self.jobs[call.job];
-        let is_named = |host| {
-            job.stage.receivers.iter().any(|it| it.host == host) || job.formers.contains(&host)
-        };
-        match job.routes.as_mut().map(|it| it.check(&status, is_named)) {
-            Some(Err(answer)) => return self.wrong(now, call, answer),
-            None if status.moved.is_some() => return self.wrong(now, call, "spares".into()),
-            _ => {}
-        }
         self.recorder.admitted(now, coflow, host, status.ticket);
         (job.admitted, job.ticket) = (true, Some(status.ticket));
         job.released |= status.released;
@@ -493,7 +477,7 @@ impl Chaos<'_> {
         job.lacks_room = (status.holdups.iter()).any(|holdup| holdup.1 == Holdup::NoRoom)
             || holders.any(|it| it.state == HolderState::Blocked);
         let part = match call.ask {
-            Ask::Submit if job.submits_batch => job.batches.first_mut(),
+            Ask::Submit if job.whole => job.batches.first_mut(),
             Ask::Add(part) => job.batches.get_mut(part),
             _ => None,
         };
@@ -598,25 +582,9 @@ impl Chaos<'_> {
         true
     }
 
-    /// Whether this refuses a client's own ID for releases that fast clocks have dated later, which is a known
-    /// issue. It takes more of those than a recall brings.
-    fn may_be_forgotten(&self, number: usize, error: &Error) -> bool {
-        let id = self.jobs[number].id;
-        let jobs = self.jobs.iter().filter(|it| it.released).map(|it| it.id);
-        let ids = BTreeSet::from_iter(jobs.chain(self.streams.released_ids()));
-        let is_later =
-            |it: &CoflowId| it.created_ms() > id.created_ms() + self.limits.retention / MILLISECOND;
-        error.code == Code::Conflict
-            && error.message.contains("releases with later dates")
-            && !id.is_issued()
-            && ids.into_iter().filter(is_later).count() > self.limits.max_tombstones.div_ceil(64)
-    }
-
     fn error(&mut self, now: Nanos, call: &Pending, error: Error) -> bool {
         let (coflow, host) = (call.job as Coflow, call.host);
         let names_leaver = self.names_leaver(&error);
-        let is_handed_over = self.is_handed_over(call.job, &error);
-        let may_be_forgotten = self.may_be_forgotten(call.job, &error);
         let job = &mut self.jobs[call.job];
 
         let event = match (error.code, call.ask) {
@@ -636,18 +604,8 @@ impl Chaos<'_> {
                 return false;
             }
             (Code::Decided, Ask::Reroute) => return true,
-            (_, Ask::Reroute) if is_handed_over => return true,
-            (Code::Conflict, Ask::Reroute)
-                if job.routes.is_some() && error.message.contains("cannot go back") =>
-            {
-                return true;
-            }
             (Code::WrongHost, Ask::Read(id)) if call.host != job.receiver_of(id) => return false,
             (Code::WrongHost, Ask::Read(_)) if job.may_be_rerouted() => return true,
-            (_, Ask::Submit) if may_be_forgotten && !call.after_admission => {
-                job.refusal = Some(error.message);
-                return true;
-            }
             (Code::Conflict, _) if job.rival.is_none() || job.admitted => {
                 return self.wrong(now, call, error.message);
             }
@@ -729,11 +687,8 @@ impl Chaos<'_> {
             {
                 LONGEST_WAIT + self.limits.host_timeout
             }
-            // Hosts may refuse a second copy for the host timeout, and a coflow with spares waits as long.
-            job if job.lacks_room
-                && (job.spare_copies > 0 || job.routes.is_some())
-                && job.verdict.is_none() =>
-            {
+            // Hosts may refuse a second copy for the host timeout.
+            job if job.lacks_room && job.spare_copies > 0 && job.verdict.is_none() => {
                 LONGEST_WAIT_FOR_ROOM + self.limits.host_timeout
             }
             // So does a read that needs a source on such a host.

@@ -28,9 +28,6 @@ impl Chaos<'_> {
             {
                 Fault::Restart(host, Disk::Intact)
             }
-            Fault::Restart(host, Disk::Old) if self.would_break_a1(world, host) => {
-                Fault::Restart(host, Disk::Intact)
-            }
             fault => fault,
         };
         // A lost quorum's operator may have started the host since the plan crashed it.
@@ -77,21 +74,6 @@ impl Chaos<'_> {
         }
     }
 
-    /// Whether a third keeper of six would go back with no sign, beside one that is down and may become an absentee.
-    fn would_break_a1(&self, world: &World, host: HostId) -> bool {
-        let (chain, behind) = (&self.operator.chain, &self.operator.behind);
-        let unmarked = &self.operator.unmarked;
-        let mut groups = chain.groups_of(host).filter_map(|it| chain.voters(it));
-        self.limits.evict_after <= self.limits.host_timeout
-            && !world.node(host).is_copy
-            && groups.any(|voters| {
-                let mut others = voters.hosts.iter().filter(|&&it| it != host);
-                voters.hosts.len() == 6
-                    && others.clone().filter(|it| unmarked.contains(it)).count() >= 2
-                    && others.any(|it| !behind.contains(it) && world.node(*it).process.is_none())
-            })
-    }
-
     /// Restarts a host whatever that costs its groups. `is_marked` is for `tagflow restore mark`.
     pub(super) fn restart(&mut self, world: &mut World, host: HostId, disk: Disk, is_marked: bool) {
         (self.recorder).record(world.now, Event::Fault(Fault::Restart(host, disk)));
@@ -99,7 +81,7 @@ impl Chaos<'_> {
     }
 
     fn boot_with(&mut self, world: &mut World, host: HostId, disk: Disk, is_marked: bool) {
-        let is_old = self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
+        self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
         if disk != Disk::Intact {
             self.saved.lost_at.insert(host, world.now);
             self.operator.behind.insert(host);
@@ -113,11 +95,6 @@ impl Chaos<'_> {
         self.operator.behind.extend(is_copied.then_some(host));
         let node = world.node_mut(host);
         node.is_copy = (node.is_copy || is_copied || is_marked) && disk != Disk::Empty;
-        if node.is_copy || disk == Disk::Empty {
-            self.operator.unmarked.remove(&host);
-        } else if is_old {
-            self.operator.unmarked.insert(host);
-        }
         world.boot(host);
         self.note_wait_for_disk(world, host);
     }
@@ -184,9 +161,7 @@ impl Chaos<'_> {
             .insert(host, if failing { NEVER } else { world.now });
     }
 
-    /// Returns whether it has gone back to older records.
-    fn spoil_disk(&mut self, host: HostId, image: &mut Image, disk: Disk) -> bool {
-        let mut is_old = disk == Disk::Old;
+    fn spoil_disk(&mut self, host: HostId, image: &mut Image, disk: Disk) {
         let snapshot = || self.snapshots.get(&host).cloned().unwrap_or_default();
         match disk {
             Disk::Intact => {}
@@ -195,8 +170,7 @@ impl Chaos<'_> {
             Disk::Corrupt => {
                 // The store reads a damaged journal as an older one, and a damaged segment as a
                 // shorter one. Other damage shows only when it is read.
-                is_old = self.rng.bool();
-                if is_old {
+                if self.rng.bool() {
                     image.records = snapshot().records;
                 }
                 for replica in image
@@ -212,7 +186,6 @@ impl Chaos<'_> {
                 }
             }
         }
-        is_old
     }
 
     /// Touches, rewrites or removes a file that a live job has on `host`.

@@ -13,7 +13,7 @@ use tagflow_protocol::{FlowId, HostId, Nanos, Run, SECOND, Ticket};
 
 use super::job::{Ask, Job, Phase, spread};
 use super::operator::Task;
-use super::{Alarm, Chaos};
+use super::{Alarm, Chaos, recorder};
 use crate::world::{Image, Input, Node, World, Written};
 
 /// Runs with seeds from this one on have holders.
@@ -60,21 +60,27 @@ impl Chaos<'_> {
     pub(super) fn plan_holders(&mut self, world: &World) {
         let hosts = self.operator.first_spare;
         self.holders = Some(Holders::default());
-        for number in 0..self.jobs.len() {
-            let job = &mut self.jobs[number];
+        for (number, job) in self.jobs.iter_mut().enumerate() {
             job.spare_copies = u8::from(self.rng.u32(..4) > 0);
             job.rehomes_among = if self.rng.u32(..3) == 0 { hosts } else { 0 };
-            // A copy may cross any link of its receiver.
-            for from in Vec::from_iter(
-                job.receivers
-                    .iter()
-                    .copied()
-                    .filter(|_| job.spare_copies > 0),
-            ) {
-                self.allow_cuts(
-                    number,
-                    (0..world.nodes.len() as HostId).map(|to| (from, to)),
-                );
+            // A copy may cross any link of its receiver, so a cut there can rightly fail the coflow.
+            for &from in job.receivers.iter().filter(|_| job.spare_copies > 0) {
+                for to in 0..world.nodes.len() as HostId {
+                    let (batch, index) = (u32::MAX, to);
+                    let (flow, content) = (
+                        recorder::flow(number, FlowId { batch, index }),
+                        recorder::content(0, None),
+                    );
+                    self.recorder.record(
+                        0,
+                        Event::Written {
+                            flow,
+                            from,
+                            to,
+                            content,
+                        },
+                    );
+                }
             }
         }
     }
@@ -132,10 +138,7 @@ impl Chaos<'_> {
         for number in 0..self.jobs.len() {
             let job = &self.jobs[number];
             let is_running = job.admitted && job.verdict.is_none() && job.phase < Phase::Away;
-            if self.operator.rationed
-                && (job.spare_copies > 0 || job.routes.is_some())
-                && is_running
-            {
+            if self.operator.rationed && job.spare_copies > 0 && is_running {
                 self.ask(world, number, Ask::Renew);
             }
         }
@@ -315,7 +318,7 @@ impl Chaos<'_> {
         if calm >= due_since || status.released || job.left {
             return Ok(());
         }
-        for receiver in job.lots() {
+        for &receiver in &job.receivers {
             let lot = || {
                 job.added_flows()
                     .filter(|&it| job.receiver_of(it) == receiver)
@@ -332,7 +335,7 @@ impl Chaos<'_> {
             }
             // No healing lifts a tight limit, so a lot may then wait, if its status says so.
             let lacks_room =
-                |it: &Error| self.lacked_room(world, it, (job.bytes_for(receiver), 0), due_since);
+                |it: &Error| self.lacked_room(world, it, job.bytes_for(receiver), due_since);
             match status.risks.iter().find(|it| it.receiver == receiver) {
                 Some(risk) if risk.obstacle.as_ref().is_some_and(lacks_room) => {}
                 Some(risk) => return Err(format!("{risk:?} in a healed cluster")),
@@ -344,7 +347,7 @@ impl Chaos<'_> {
         match status
             .risks
             .iter()
-            .find(|it| !job.lots().contains(&it.receiver))
+            .find(|it| !job.receivers.contains(&it.receiver))
         {
             Some(risk) if !job.may_be_rerouted() => Err(format!("{risk:?}, of no receiver")),
             _ => Ok(()),

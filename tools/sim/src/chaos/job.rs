@@ -12,16 +12,12 @@ use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, Ticket};
 
 use super::holds::Hold;
 use super::recorder::{content, flow};
-use super::spares::Routes;
 use super::waits::Waits;
 use crate::shuffle;
 use crate::world::nanos;
 
 /// A wide stage has only a sample of its flows read back. The disks show the rest.
 const MOST_READS: usize = 64;
-
-/// From this seed on, some open coflows' first batch comes with their opening, and some last batch seals them.
-pub const FIRST_SEED_WITH_JOINED_CALLS: u64 = 6_500_000_000;
 
 /// A call that is repeated, at any host, until it has a final answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,17 +87,11 @@ pub struct Job<'a> {
     pub rival: Option<usize>,
     pub id: CoflowId,
     pub whole: bool,
-    /// Its first batch comes with its submission.
-    pub submits_batch: bool,
-    /// The add that seals it, if any.
-    pub sealed_by: Option<Ask>,
     pub batches: Vec<Part>,
     /// Who has each sender entry and each receiver entry, and the hosts that any were taken from.
     pub senders: Vec<HostId>,
     pub receivers: Vec<HostId>,
     pub formers: BTreeSet<HostId>,
-    /// If it has spares. That then overrides `receivers`.
-    pub routes: Option<Routes>,
     pub files: Vec<File>,
     /// By host and entry, the files of former senders and of one that may stand in.
     pub other_files: BTreeMap<(HostId, usize), File>,
@@ -188,13 +178,10 @@ impl<'a> Job<'a> {
             rival: None,
             id: CoflowId([0; 16]),
             whole,
-            submits_batch: whole,
-            sealed_by: None,
             batches: (0..entries).step_by(size).map(part).collect(),
             senders: stage.senders.iter().map(|sender| sender.host).collect(),
             receivers: stage.receivers.iter().map(|it| it.host).collect(),
             formers: BTreeSet::new(),
-            routes: None,
             files: vec![File::default(); entries],
             other_files: BTreeMap::new(),
             oldest_versions: vec![0; entries],
@@ -230,13 +217,6 @@ impl<'a> Job<'a> {
         }
     }
 
-    pub fn perhaps_join_calls(&mut self, rng: &mut Rng) {
-        if !self.whole && rng.bool() {
-            (self.submits_batch, self.batches[0].number) = (true, 0);
-        }
-        self.sealed_by = rng.bool().then_some(Ask::Add(self.batches.len() - 1));
-    }
-
     pub fn first_flow(&self, entry: usize) -> FlowId {
         let part = &self.batches[self
             .batches
@@ -268,7 +248,7 @@ impl<'a> Job<'a> {
         flows.map(move |((index, length), &to)| Event::Written {
             flow: flow(number, FlowId { index, ..first }),
             from,
-            to: self.route_of(FlowId { index, ..first }).unwrap_or(to),
+            to,
             content: content(length, Some(file.version)),
         })
     }
@@ -277,21 +257,8 @@ impl<'a> Job<'a> {
         self.stage.sent_by(entry).map(move |length| length + growth)
     }
 
-    pub fn route_of(&self, flow: FlowId) -> Option<HostId> {
-        self.routes.as_ref()?.receivers.get(&flow).copied()
-    }
-
     pub fn receiver_of(&self, flow: FlowId) -> HostId {
-        let named = self.receivers[flow.index as usize % self.receivers.len()];
-        self.route_of(flow).unwrap_or(named)
-    }
-
-    /// The hosts that receive some of its flows now.
-    pub fn lots(&self) -> BTreeSet<HostId> {
-        match self.routes.as_ref().filter(|it| !it.receivers.is_empty()) {
-            Some(routes) => routes.receivers.values().copied().collect(),
-            None => self.receivers.iter().copied().collect(),
-        }
+        self.receivers[flow.index as usize % self.receivers.len()]
     }
 
     /// The call for `ask`, from the job that is `number` in its run.
@@ -305,35 +272,24 @@ impl<'a> Job<'a> {
             total_bytes,
             bottleneck_bytes: total_bytes / 2,
         };
-        let estimate = (!self.whole && self.stage.declared).then_some(estimate);
-        // Some wait a little, so that their verdict may share a write.
-        let perhaps_wait = |first: Call, seals| match seals && self.senders.len().is_multiple_of(2)
-        {
-            true => Call::ThenWait {
-                first: first.into(),
-                wait_ms: 50,
-            },
-            false => first,
-        };
         match ask {
             Ask::Issue => Call::Issue,
-            Ask::Submit if self.submits_batch && !self.whole => Call::OpenWith {
-                first: batch(0),
-                estimate,
-                lease_ms: None,
-            },
             Ask::Submit => {
-                let submit = Call::Submit {
+                let first = Box::new(Call::Submit {
                     whole: self.whole.then(|| batch(0)),
-                    estimate,
+                    estimate: (!self.whole && self.stage.declared).then_some(estimate),
                     lease_ms: None,
-                };
-                perhaps_wait(submit, self.whole)
+                });
+                // Some wait a little, so that their verdict may share the admission's write.
+                match self.whole && self.senders.len().is_multiple_of(2) {
+                    true => Call::ThenWait { first, wait_ms: 50 },
+                    false => *first,
+                }
             }
-            Ask::Add(part) => {
-                let (number, batch) = (self.batches[part].number, batch(part));
-                perhaps_wait(Call::Add { number, batch }, self.sealed_by == Some(ask))
-            }
+            Ask::Add(part) => Call::Add {
+                number: self.batches[part].number,
+                batch: batch(part),
+            },
             Ask::Reroute => self.attempt.as_ref().expect("it was drawn").call.clone(),
             Ask::Rehome(from, to) => self.rehome(from, to),
             Ask::Seal => Call::Seal,

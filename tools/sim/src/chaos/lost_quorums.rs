@@ -9,15 +9,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tagflow_measure::history::{Coflow, Disk, Event, Fault};
-use tagflow_protocol::control::Vote;
 use tagflow_protocol::control::membership::{Chain, Change, GroupId, Proposal, Standing};
 use tagflow_protocol::request::{Call, Caller, Code, Request, Response};
 use tagflow_protocol::{CoflowId, Host, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
 use super::job::{Job, spread};
-use super::recorder;
 use super::{Alarm, Chaos};
-use crate::world::{Image, Input, World};
+use crate::world::{Input, World};
 
 /// Runs with these seeds lose a quorum.
 pub const SEEDS_WITH_LOST_QUORUMS: Range<u64> = 5_000_000_000..6_000_000_000;
@@ -79,10 +77,6 @@ impl Loss {
         }
     }
 
-    fn was_drafted_before(&self, id: CoflowId, ticket: Ticket) -> bool {
-        self.drafts.contains(&(id, ticket))
-    }
-
     fn concerns(&self, id: CoflowId) -> bool {
         self.groups.contains(&self.first.groups().of(id))
     }
@@ -91,10 +85,6 @@ impl Loss {
         let destroyed = self.victims.iter().filter(|it| it.1 == Fate::Destroyed);
         destroyed.map(|it| it.0)
     }
-}
-
-fn votes(image: &Image) -> impl Iterator<Item = Vote> {
-    image.records.iter().filter_map(|it| Vote::read(it.0, it.1))
 }
 
 /// How many of so many voters a decision needs.
@@ -197,11 +187,6 @@ impl Chaos<'_> {
         for (&ticket, &id) in world.nodes.iter().flat_map(|it| &it.disk.image.names) {
             loss.note_draft(id, ticket);
         }
-        // A draft that lost the race for its ID may have had no member.
-        let images = world.nodes.iter().map(|it| &it.disk.image);
-        for vote in images.chain(self.snapshots.values()).flat_map(votes) {
-            loss.note_draft(vote.id, vote.ticket);
-        }
         let chain = &loss.first;
         loss.groups.extend(chain.groups().all().filter(|&group| {
             let voters = &chain.voters(group).expect("the group exists").hosts;
@@ -218,34 +203,11 @@ impl Chaos<'_> {
                 Fate::Destroyed => self.destroy_spare(world, host),
             }
         }
-        self.note_moves_at_risk(world, loss);
         if loss.is_isolating {
             self.inject(world, Fault::Reconnect);
         }
         loss.accept_at = world.now + spread(&mut self.rng, 100 * SECOND).min(8 * SECOND);
         loss.calm_at = loss.calm_at.max(loss.accept_at);
-    }
-
-    /// A settled verdict that outlasts the loss may lack a move, so the former holder fetches those flows again.
-    fn note_moves_at_risk(&mut self, world: &World, loss: &Loss) {
-        let left = self.operator.list.iter();
-        let left = left.flat_map(|&it| votes(&world.node(it).disk.image));
-        let settled = left.filter(|it| it.is_settled && loss.concerns(it.id));
-        let settled = BTreeSet::from_iter(settled.map(|it| it.ticket));
-        for (number, job) in self.jobs.iter().enumerate() {
-            let Some(ticket) = job.ticket.filter(|it| settled.contains(it)) else {
-                continue;
-            };
-            for id in self.saved.flows_of(ticket) {
-                let receiver = job.receiver_of(id);
-                if self.operator.moved.contains(&receiver)
-                    && self.saved.holders(ticket, id).any(|it| it != receiver)
-                {
-                    let flow = recorder::flow(number, id);
-                    self.recorder.record(world.now, Event::MoveAtRisk { flow });
-                }
-            }
-        }
     }
 
     fn tend(&mut self, world: &mut World, loss: &mut Loss) -> Option<(Nanos, Task)> {
@@ -356,7 +318,7 @@ impl Chaos<'_> {
                 let is_old = self
                     .loss
                     .as_ref()
-                    .is_some_and(|loss| loss.was_drafted_before(id, it.ticket));
+                    .is_some_and(|loss| loss.drafts.contains(&(id, it.ticket)));
                 it.released
                     && it.verdict.is_none()
                     && (is_old || ticket.is_none_or(|own| own == it.ticket))

@@ -21,7 +21,6 @@ mod reroutes;
 mod room;
 mod saved;
 mod soak;
-mod spares;
 mod streams;
 mod waits;
 
@@ -56,7 +55,6 @@ pub use lost_quorums::SEEDS_WITH_LOST_QUORUMS;
 use operator::{Operator, Task};
 use recorder::Recorder;
 pub use soak::{Totals, small_case, soak};
-pub use spares::FIRST_SEED_WITH_SPARES;
 pub use streams::FIRST_SEED_WITH_STREAMS;
 use streams::{FIRST_STREAM, Streams};
 
@@ -81,8 +79,6 @@ pub struct Run {
     shares: (f64, f64),
     /// How many independent batches were saved, and how many dropped.
     fates: [u64; 2],
-    /// How many coflows were said to have used spares.
-    diverted: u64,
     longest_wait_ms: f64,
     queue_wait: Nanos,
 }
@@ -145,7 +141,6 @@ struct Chaos<'a> {
     /// Its seed is one that may draw leavers, ailing disks and holds.
     has_leavers: bool,
     has_rewrites: bool,
-    has_spares: bool,
     leavers: BTreeMap<HostId, leavers::Leaver>,
     loss: Option<lost_quorums::Loss>,
     streams: Streams<'a>,
@@ -214,7 +209,6 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         loads: room::Loads::new(),
         has_leavers,
         has_rewrites: false,
-        has_spares: options.seed >= FIRST_SEED_WITH_SPARES,
         leavers: BTreeMap::new(),
         loss: None,
         streams: Streams::default(),
@@ -240,17 +234,11 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         chaos.plan_loss(&mut world, nanos(workload.span_ms()));
     }
     chaos.hire(&mut world, workload, second_act);
-    if options.seed >= job::FIRST_SEED_WITH_JOINED_CALLS {
-        (chaos.jobs.iter_mut()).for_each(|job| job.perhaps_join_calls(&mut habits));
-    }
     if has_holders {
         chaos.plan_holders(&world);
         if options.seed >= FIRST_SEED_WITH_STREAMS {
             chaos.hire_streams(&mut world, workload);
         }
-    }
-    if chaos.has_spares {
-        chaos.plan_spares();
     }
     // Reroutes fail or finish many coflows that would otherwise wait for a fault to end.
     let reroutes = Rng::with_seed(options.seed.rotate_left(24)).bool();
@@ -505,7 +493,13 @@ impl<'a> Chaos<'a> {
         let file = job.file_on(host, entry);
         // A host would wait for a late file for ever, so those are only ever rewritten.
         let result = if file.removed && !request.late {
-            Err(Error::new(Code::SourceMissing, "the source is gone").at(host))
+            let message = "the source is gone".into();
+            Err(Error {
+                code: Code::SourceMissing,
+                message,
+                host: Some(host),
+                retry_after_ms: None,
+            })
         } else {
             let doubt = self.doubt(world, &request, (number, entry), file.has_lost_pages);
             doubt.map(|is_doubted| Opened {
@@ -562,8 +556,6 @@ impl<'a> Chaos<'a> {
             (job.waits).longest_ms(stuck_at, job.stage, &self.recorder.outages)
         };
         let longest_wait_ms = self.jobs.iter().map(wait_ms).fold(0.0, f64::max);
-        let routes = self.jobs.iter().flat_map(|it| &it.routes);
-        let diverted = routes.filter(|it| it.has_moved).count() as u64;
         let blame_after = self.blame_after();
         let history = self.recorder.finish(blame_after);
         Run {
@@ -576,7 +568,6 @@ impl<'a> Chaos<'a> {
                 .collect(),
             shares: crate::world::worst_shares(&world.nodes, world.now, link),
             fates: self.streams.fates(),
-            diverted,
             longest_wait_ms,
             queue_wait: crate::world::longest_queue_wait(&world.nodes),
         }
@@ -587,9 +578,6 @@ impl Scenario for Chaos<'_> {
     fn notice(&mut self, world: &mut World, host: HostId, notice: Notice) {
         if !matches!(notice, Notice::Wake(_) | Notice::Written(_)) {
             self.trace(world, host, format_args!("{notice:?}"));
-        }
-        if self.has_spares && !matches!(notice, Notice::Wake(_)) {
-            self.follow_spares(world);
         }
         match notice {
             Notice::Wake(token) => {
@@ -736,24 +724,6 @@ mod tests {
     }
 
     #[test]
-    fn faults_break_no_promise_of_coflows_with_spares() {
-        let first = FIRST_SEED_WITH_SPARES;
-        let tally = soak(first..first + 40, 2, |seed, violations| {
-            panic!("seed {seed}: {}", violations[0])
-        });
-        assert!(tally.diverted > 0 && tally.reads > 0, "{tally:?}");
-    }
-
-    #[test]
-    fn faults_break_no_promise_of_batches_that_open_or_seal() {
-        let first = job::FIRST_SEED_WITH_JOINED_CALLS;
-        let tally = soak(first..first + 20, 2, |seed, violations| {
-            panic!("seed {seed}: {}", violations[0])
-        });
-        assert!(tally.complete > 0 && tally.reads > 0, "{tally:?}");
-    }
-
-    #[test]
     fn a_lost_quorum_breaks_no_promise() {
         let first = SEEDS_WITH_LOST_QUORUMS.start;
         let tally = soak(first..first + 40, 2, |seed, violations| {
@@ -828,9 +798,8 @@ mod tests {
 
     #[test]
     fn a_slow_disk_is_a_wait_though_no_link_is_busy() {
-        // A wait counts from the client's answer, which slow syncs delay too. So one source comes well after that.
         let text = r#"{"hosts": 6, "link_gbps": 0.1}
-            {"id": "s", "arrival_ms": 0, "senders": [[0, 1, 0], [1, 1, 30000]], "receivers": [[2, 2000]]}"#;
+            {"id": "s", "arrival_ms": 0, "senders": [[0, 1, 0], [1, 1, 3000]], "receivers": [[2, 2000]]}"#;
         let workload = Workload::parse(text).unwrap();
         let waits_ms = |sync_ms| {
             let of_seed = |seed| {

@@ -70,10 +70,6 @@ pub struct Operator {
     /// The latest chain that any host has had, and the hosts that have lost state and not caught up.
     pub chain: Arc<Chain>,
     pub behind: BTreeSet<HostId>,
-    /// Those of them that have gone back to old records with no mark.
-    pub unmarked: BTreeSet<HostId>,
-    /// Those that have ever been told to move their flows.
-    pub moved: BTreeSet<HostId>,
 }
 
 impl Operator {
@@ -179,8 +175,6 @@ impl Operator {
             removed: BTreeSet::new(),
             chain: setup.first.clone(),
             behind: BTreeSet::new(),
-            unmarked: BTreeSet::new(),
-            moved: BTreeSet::new(),
         }
     }
 
@@ -206,7 +200,6 @@ impl Operator {
                 && host.stats().handovers_left == 0
             {
                 self.behind.remove(&node.id);
-                self.unmarked.remove(&node.id);
             }
         }
     }
@@ -320,7 +313,6 @@ impl Chaos<'_> {
 
     pub(super) fn set_moving(&mut self, world: &mut World, host: HostId, is_moving: bool) {
         self.trace(world, host, format_args!("moves its flows: {is_moving}"));
-        self.operator.moved.extend(is_moving.then_some(host));
         world.input(host, Input::Drain(is_moving));
         world.input(host, Input::Move(is_moving));
     }

@@ -1,7 +1,7 @@
 //! Clients that go on without a host: one that is down if there is one, and else one that is not.
 
 use tagflow_measure::history::{Coflow, Event};
-use tagflow_protocol::request::{Call, Code, Error, Response};
+use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{HostId, Nanos};
 
@@ -36,11 +36,7 @@ impl Chaos<'_> {
             return true;
         }
         let senders = job.added_entries().map(|entry| job.senders[entry]);
-        let members = Vec::from_iter(
-            senders
-                .chain(job.receivers.iter().copied())
-                .chain(job.routes.iter().flat_map(|_| job.lots())),
-        );
+        let members = Vec::from_iter(senders.chain(job.receivers.iter().copied()));
         let down = members
             .iter()
             .filter(|&&host| world.node(host).running().is_none());
@@ -128,19 +124,6 @@ impl Chaos<'_> {
         true
     }
 
-    /// Whether this refuses the job's reroute of a receiver that was told to move its flows, as `docs/copies.md` allows.
-    pub(super) fn is_handed_over(&self, number: usize, error: &Error) -> bool {
-        let attempt = self.jobs[number].attempt.as_ref().map(|it| &it.call);
-        let Some(Call::Reroute { reroute, .. }) = attempt else {
-            return false;
-        };
-        let is_named = |&Move { from, .. }: &Move| {
-            self.operator.moved.contains(&from)
-                && (error.message).starts_with(&format!("host {from} has handed its flows over"))
-        };
-        error.code == Code::Conflict && reroute.receivers.iter().any(is_named)
-    }
-
     /// Takes an answer to the job's reroute, as far as it tells where the flows are.
     pub(super) fn note_reroute(
         &mut self,
@@ -148,19 +131,12 @@ impl Chaos<'_> {
         number: usize,
         response: &Response,
     ) -> Result<(), String> {
-        let names_leaver = matches!(response, Response::Error(error)
-            if self.names_leaver(error) || self.is_handed_over(number, error));
+        let names_leaver = matches!(response, Response::Error(error) if self.names_leaver(error));
         let job = &mut self.jobs[number];
         let attempt = job.attempt.as_mut().expect("it was drawn");
         let chosen = match response {
             Response::Status(_) | Response::Unbound(..) => true,
             Response::Error(error) if error.code == Code::Decided || names_leaver => false,
-            // A steward may have taken an entry from that host meanwhile.
-            Response::Error(error)
-                if job.routes.is_some() && error.message.contains("cannot go back") =>
-            {
-                false
-            }
             _ => return Ok(()),
         };
         match attempt.chosen.replace(chosen) {
@@ -194,7 +170,7 @@ impl Chaos<'_> {
             flows.for_each(|event| self.recorder.record(now, event));
             let mut flow = job.first_flow(entry);
             for (&may_be, &is) in receivers.iter().zip(&job.receivers) {
-                let certain = job.route_of(flow).or((may_be == is).then_some(is));
+                let certain = (may_be == is).then_some(is);
                 (self.recorder.receivers).insert(recorder::flow(number, flow), certain);
                 flow.index += 1;
             }

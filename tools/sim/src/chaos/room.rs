@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tagflow_protocol::request::{Code, Error};
-use tagflow_protocol::{FlowId, HostId, MILLISECOND, Nanos};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 
 use super::Chaos;
 use super::job::{Job, Phase};
@@ -25,10 +25,8 @@ pub type Loads = BTreeMap<Nanos, Vec<Load>>;
 impl Job<'_> {
     pub fn bytes_for(&self, receiver: HostId) -> u64 {
         let of_entry = |(entry, &file)| {
-            let first = self.first_flow(entry);
-            let flows = self.lengths(entry, file).zip(first.index..);
-            let is_here = move |index| self.receiver_of(FlowId { index, ..first }) == receiver;
-            flows.filter(move |it| is_here(it.1)).map(|it| it.0)
+            let flows = self.lengths(entry, file).zip(&self.receivers);
+            flows.filter(|it| *it.1 == receiver).map(|it| it.0)
         };
         self.files.iter().enumerate().flat_map(of_entry).sum()
     }
@@ -39,7 +37,7 @@ impl Job<'_> {
             .iter()
             .chain(&self.receivers)
             .chain(&self.formers);
-        hosts.any(|&it| it == host) || (self.routes.is_some() && self.lots().contains(&host))
+        hosts.any(|&it| it == host)
     }
 }
 
@@ -76,12 +74,11 @@ impl Chaos<'_> {
     }
 
     /// Whether the host that refused one more coflow of so many bytes has had no room for it at any time since then.
-    /// It is known to have so many `unseen` ones, which have no client and store nothing.
     pub(super) fn lacked_room(
         &self,
         world: &World,
         refusal: &Error,
-        (bytes, unseen): (u64, u64),
+        bytes: u64,
         since: Nanos,
     ) -> bool {
         let Some(host) = refusal.host else {
@@ -91,11 +88,9 @@ impl Chaos<'_> {
         let earlier = self.loads.range(since..).map(|it| it.1[host as usize]);
         (earlier.chain([self.load_of(world, host)])).any(|load| match refusal.code {
             Code::NoSpace => load.is_disk_full,
-            Code::Overloaded => load.coflows + unseen >= limits.max_coflows as u64,
+            Code::Overloaded => load.coflows >= limits.max_coflows as u64,
             Code::OverQuota => {
-                quota
-                    .coflows
-                    .is_some_and(|most| load.coflows + unseen >= most)
+                quota.coflows.is_some_and(|most| load.coflows >= most)
                     || quota
                         .bytes
                         .is_some_and(|most| load.bytes + bytes.max(1) > most)

@@ -19,8 +19,6 @@ pub struct SavedFlows {
     all: BTreeMap<(HostId, u32, FlowId), Saved>,
     /// When each host last lost bytes to a fault, or was stopped with no move.
     pub lost_at: BTreeMap<HostId, Nanos>,
-    /// When each host's disk began to hang, and when it answered.
-    pub hangs: BTreeMap<HostId, (Nanos, Nanos)>,
 }
 
 #[derive(Default)]
@@ -74,12 +72,6 @@ impl SavedFlows {
         got_at.is_some() && got_at <= self.lost_at.get(&host)
     }
 
-    /// Those that some host has ever had synced.
-    pub fn flows_of(&self, coflow: Ticket) -> impl Iterator<Item = FlowId> {
-        let its = (self.all.keys()).filter(move |it| (it.0, it.1) == (coflow.host, coflow.salt));
-        its.map(|it| it.2)
-    }
-
     /// The hosts that have ever had the flow synced.
     pub fn holders(&self, coflow: Ticket, flow: FlowId) -> impl Iterator<Item = HostId> {
         let saved = self.get(coflow, flow).into_iter();
@@ -129,15 +121,11 @@ impl Chaos<'_> {
                 Some(job) if !self.jobs[job].is_complete() => self.jobs[job].wanted_until,
                 _ => NEVER,
             };
-            // A write that began before the failure may end only with a hang.
-            let hang = self.saved.hangs.get(&host);
-            let hang = hang.filter(|it| it.0 <= wanted_until.saturating_add(AGE_OF_WORD));
-            let last_write = hang.map_or(0, |it| it.1).max(wanted_until);
             // A leaver's heir gets its copy well after the failure, and does save it.
             let is_late = |&got_at: &Nanos| {
                 got_at + 2 * LONGEST_LAG >= wanted_until
                     && (self.saved.lost_at.contains_key(&host)
-                        || got_at <= last_write.saturating_add(AGE_OF_WORD))
+                        || got_at <= wanted_until + AGE_OF_WORD)
             };
             saved.holders.get(&host).is_some_and(is_late)
         })

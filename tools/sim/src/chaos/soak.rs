@@ -26,7 +26,6 @@ pub struct Totals {
     pub reads: u64,
     pub batches_saved: u64,
     pub batches_dropped: u64,
-    pub diverted: u64,
 }
 
 /// Runs each seed's [`small_case`], and tells `broken` of those that break a promise.
@@ -62,7 +61,6 @@ pub fn soak(
 impl Totals {
     fn add(&mut self, run: &Run) {
         self.seeds += 1;
-        self.diverted += run.diverted;
         self.batches_saved += run.fates[0];
         self.batches_dropped += run.fates[1];
         self.broken_seeds += u64::from(!run.violations.is_empty());

@@ -1,19 +1,19 @@
 //! A large fleet in which hosts join, leave, vanish and restart, under a checked load and beside dead hosts.
 
-mod figures;
 mod script;
 
+use std::fmt;
 use std::sync::Arc;
 
+use tagflow_measure::report::Outcome;
 use tagflow_measure::workload::Workload;
-use tagflow_protocol::control::membership::Proposal;
-use tagflow_protocol::{HostId, MILLISECOND, Nanos};
+use tagflow_protocol::control::membership::{Change, Proposal};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
-pub use self::figures::{Figures, Loss};
-use self::script::{Cue, Script};
+use self::script::{Cue, Script, TIME_TO_SERVE};
 use crate::stages::clients::{Cast, Clients};
-use crate::world::{NEVER, Notice, Scenario, Shard, World};
-use crate::{Grain, Mix, Options, parallel};
+use crate::world::{NEVER, Node, Notice, Scenario, Shard, World, millis, worst_shares};
+use crate::{Grain, Options, parallel};
 
 /// The top bits of the tokens and requests that are not the clients'. The rest is an index.
 const CUE: u64 = 1 << 63;
@@ -28,8 +28,6 @@ pub struct Fleet {
     pub hosts: HostId,
     /// How long hosts come and go, from 1 to 60.
     pub minutes: u64,
-    /// How long the tier has stages, from 1 to 180.
-    pub seconds: u64,
     /// How many coflows the host that restarts keeps, from 1 up.
     pub records: u64,
     pub seed: u64,
@@ -54,14 +52,10 @@ pub enum Act {
     /// The stable hosts found the cluster, and all the others join within a second.
     ColdStart,
     PowerCut,
-    /// The stages of `Tier`, with no host dead or lost.
-    TierCalm,
-    /// Transient senders feed stable receivers on faster links, and both die.
-    Tier,
 }
 
 impl Act {
-    pub const NAMED: [(&str, Self); 11] = [
+    pub const NAMED: [(&str, Self); 9] = [
         ("calm", Self::Calm),
         ("vanish", Self::Vanish),
         ("churn", Self::Churn),
@@ -71,21 +65,43 @@ impl Act {
         ("lapse", Self::Lapse),
         ("cold-start", Self::ColdStart),
         ("power-cut", Self::PowerCut),
-        ("tier-calm", Self::TierCalm),
-        ("tier", Self::Tier),
     ];
+}
 
-    fn is_of_tier(self) -> bool {
-        matches!(self, Self::TierCalm | Self::Tier)
+#[derive(Debug, Default)]
+pub struct Figures {
+    /// The times of the stages that lost no host, from the shortest.
+    pub times_ms: Vec<f64>,
+    /// The longest from a host's start until it served.
+    pub longest_start: Nanos,
+    /// The control datagrams of all hosts. For a restart or a lapse, those of an idle fleet are taken off.
+    pub datagrams: i64,
+    /// The largest share of any link that control bytes took.
+    pub control_share: f64,
+    /// Wrong bytes, stages that did not complete, and changes that some host lacks at the end.
+    pub faults: Vec<String>,
+}
+
+impl Figures {
+    pub fn mean_ms(&self) -> f64 {
+        self.times_ms.iter().sum::<f64>() / self.times_ms.len() as f64
     }
+}
 
-    /// The act that has the same stages, and loses no host.
-    pub fn calm(self) -> Option<Self> {
-        match self {
-            Self::Vanish => Some(Self::Calm),
-            Self::Tier => Some(Self::TierCalm),
-            _ => None,
-        }
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            f,
+            "{} stages, mean {:.2} ms, longest {:.0} ms; longest start {:.1} s; {} datagrams; control {:.3}%; {} faults",
+            self.times_ms.len(),
+            self.mean_ms(),
+            self.times_ms.last().unwrap_or(&0.0),
+            self.longest_start as f64 / SECOND as f64,
+            self.datagrams,
+            100.0 * self.control_share,
+            self.faults.len(),
+        )?;
+        (self.faults.iter().take(5)).try_for_each(|fault| write!(f, "\n  {fault}"))
     }
 }
 
@@ -108,12 +124,6 @@ impl Fleet {
         let options = Options {
             seed: self.seed,
             grain: Grain::Chunks(256 << 10),
-            mix: Mix {
-                fast_hosts: act
-                    .is_of_tier()
-                    .then(|| (script.first.stable().len() as HostId, 4.0)),
-                ..Mix::default()
-            },
             ..Options::default()
         };
         let mut setup = options.setup(&workload);
@@ -124,18 +134,68 @@ impl Fleet {
         setup.meets_at_start = act == Act::ColdStart;
         let mut cast = Cast::new(&workload, &setup.wire, &options, (1, NEVER / 2));
         (cast.ids, cast.abandoned) = (script.ids, script.abandoned.clone());
-        let reroutes = act.is_of_tier() || matches!(act, Act::Calm | Act::Vanish);
-        cast.stand_ins = reroutes.then(|| script.stand_ins(act.is_of_tier()));
-        cast.lost = script.final_stops().into_keys().collect();
         let shard = |number| {
             let mut world = options.world(setup.clone(), number);
             let scenario = Prompter::new(&script, &cast, &mut world);
             Shard { world, scenario }
         };
         let shards = (0..setup.shards.into()).map(shard).collect();
-        let shards = parallel::run(shards, |now| now <= script.end());
-        Figures::of(&script, &cast, options.mix, &shards)
+        figures(
+            &script,
+            &workload,
+            &parallel::run(shards, |now| now <= script.end()),
+        )
     }
+}
+
+fn figures(script: &Script, workload: &Workload, shards: &[Shard<Prompter>]) -> Figures {
+    let (mut all, judged) = (Figures::default(), workload.stages.len() - script.doomed);
+    for Shard { scenario, .. } in shards {
+        all.longest_start = all.longest_start.max(scenario.longest_start);
+        all.datagrams += scenario.datagrams;
+        (all.faults).extend(scenario.clients.violations.iter().map(|it| it.1.clone()));
+        for ending in scenario
+            .clients
+            .endings
+            .iter()
+            .filter(|it| it.stage < judged)
+        {
+            let took_ms = millis(ending.at) - workload.stages[ending.stage].arrival_ms;
+            match ending.outcome {
+                Outcome::Complete => all.times_ms.push(took_ms),
+                Outcome::Failed | Outcome::Refused => all.faults.extend(ending.reason.clone()),
+            }
+        }
+    }
+    all.times_ms.sort_by(f64::total_cmp);
+    if all.times_ms.len() < judged {
+        (all.faults).push(format!(
+            "{} stages did not complete",
+            judged - all.times_ms.len()
+        ));
+    }
+    if all.longest_start > TIME_TO_SERVE {
+        all.faults.push("a host was slow to serve".into());
+    }
+    let nodes = || shards.iter().flat_map(|shard| &shard.world.nodes);
+    all.control_share = worst_shares(nodes(), script.end(), workload.link_bytes_per_s()).0;
+    let is_held = |node: &Node| {
+        node.running()
+            .is_some_and(|it| it.stats().coflows_joined > 0)
+    };
+    if script.abandoned.values().any(|&lease| lease < script.end()) && nodes().any(is_held) {
+        all.faults.push("a lease has not lapsed".into());
+    }
+    let chains = nodes().filter_map(|node| Some(node.running()?.chain()));
+    let oldest = chains.min_by_key(|it| it.epoch()).expect("most hosts run");
+    for (.., cue) in &script.cues {
+        if let Cue::Propose(change @ (Change::Join { host, .. } | Change::Leave(host))) = cue
+            && oldest.is_member(*host) == matches!(change, Change::Leave(_))
+        {
+            all.faults.push(format!("some host lacks {change:?}"));
+        }
+    }
+    all
 }
 
 impl<'a> Prompter<'a> {
@@ -207,7 +267,6 @@ fn a_small_fleet_meets_the_targets_of_a_large_one() {
     let fleet = Fleet {
         hosts: 200,
         minutes: 1,
-        seconds: 20,
         records: 400,
         seed: 1,
         threads: 1,
@@ -222,7 +281,7 @@ fn a_small_fleet_meets_the_targets_of_a_large_one() {
     });
     let [calm, vanish, _, _, restart, held, lapse, ..] = played;
     assert!(
-        vanish.up_to(Loss::Nothing).mean_ms() < 1.1 * calm.up_to(Loss::Nothing).mean_ms(),
+        vanish.mean_ms() < 1.1 * calm.mean_ms(),
         "{vanish} and {calm}"
     );
     assert!(

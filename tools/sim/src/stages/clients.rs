@@ -1,19 +1,16 @@
 //! Submits each stage at its arrival, waits for the verdict, and releases it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use tagflow_measure::report::{Outcome, Timeline};
 use tagflow_measure::workload::{Numbering, Stage, Workload};
-use tagflow_protocol::request::{
-    Call, Caller, Code, Error, Estimate, Request, Response, Spares, Verdict,
-};
+use tagflow_protocol::request::{Call, Code, Error, Estimate, Request, Response, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND, Ticket};
 
 use super::divergence::View;
 use super::ledger::Account;
-use super::stand_ins::{Detours, Receivers, StandIns};
 use crate::alarms::Alarms;
 use crate::shuffle;
 use crate::world::{
@@ -43,10 +40,6 @@ pub struct Cast<'a> {
     pub ids: Ids,
     /// The stages that are never released, and their leases.
     pub abandoned: BTreeMap<usize, Nanos>,
-    /// With these, clients reroute from hosts in trouble. Otherwise they wait.
-    pub stand_ins: Option<StandIns>,
-    /// Only these may have their flows sent or received by others, unless the stages have spares.
-    pub lost: BTreeSet<HostId>,
     mix: Mix,
     numberings: Vec<Numbering>,
     accounts: Vec<Mutex<Account>>,
@@ -71,8 +64,6 @@ impl<'a> Cast<'a> {
             outage: &options.outage,
             ids: Ids::Own,
             abandoned: BTreeMap::new(),
-            stand_ins: None,
-            lost: BTreeSet::new(),
             mix: options.mix,
             numberings: workload.stages.iter().map(Stage::numbering).collect(),
             accounts: workload
@@ -88,19 +79,6 @@ impl<'a> Cast<'a> {
 
     pub fn account(&self, stage: usize) -> MutexGuard<'_, Account> {
         self.accounts[stage].lock().expect("no shard panicked")
-    }
-
-    /// Unless hosts are lost, a stage is submitted on one of its receivers, as a job's driver or first task would do.
-    fn client_host(&self, number: usize) -> HostId {
-        let receivers = &self.workload.stages[number].receivers;
-        match &self.stand_ins {
-            Some(StandIns { senders, .. }) => senders[number % senders.len()],
-            None => receivers[number % receivers.len()].host,
-        }
-    }
-
-    fn has_spares(&self) -> bool {
-        (self.stand_ins.as_ref()).is_some_and(|it| matches!(it.receivers, Receivers::Spares(_)))
     }
 
     fn tickets(&self) -> MutexGuard<'_, BTreeMap<Ticket, usize>> {
@@ -131,7 +109,6 @@ enum Step {
     Submit,
     Add { unanswered: usize },
     Seal,
-    Reroute,
     Wait,
 }
 
@@ -142,7 +119,6 @@ pub struct Clients<'a> {
     /// Stages without an outcome, each with its step and the ID of that step's calls: the stage in
     /// the low 32 bits, then a count of steps. The top 16 bits tell a step's calls apart.
     calls: BTreeMap<usize, (CoflowId, Step, u64)>,
-    detours: BTreeMap<usize, Detours>,
     pub endings: Vec<Ending>,
     pub violations: Vec<(Nanos, String)>,
     pub views: Vec<Vec<View>>,
@@ -156,14 +132,13 @@ impl<'a> Clients<'a> {
             cast,
             alarms: Alarms::new(),
             calls: BTreeMap::new(),
-            detours: BTreeMap::new(),
             endings: Vec::new(),
             violations: Vec::new(),
             views: (0..cast.samples.0).map(|_| Vec::new()).collect(),
             timeline: world.has(timeline.host).then_some(timeline),
         };
         for (number, stage) in cast.workload.stages.iter().enumerate() {
-            let host = cast.client_host(number);
+            let host = client_host(number, stage);
             if world.has(host) {
                 clients
                     .alarms
@@ -191,11 +166,6 @@ impl<'a> Clients<'a> {
         clients
     }
 
-    /// The stages that have yet to end, and their IDs.
-    pub fn unfinished(&self) -> impl Iterator<Item = (usize, CoflowId)> {
-        self.calls.iter().map(|(&stage, call)| (stage, call.0))
-    }
-
     fn alarm(&mut self, world: &mut World, host: HostId, alarm: Alarm) {
         match alarm {
             Alarm::Arrival(stage) => {
@@ -210,7 +180,8 @@ impl<'a> Clients<'a> {
             Alarm::Stop => world.pause(host),
             Alarm::Return if self.cast.outage.killed.contains(&host) => {
                 world.boot(host);
-                let here = |&stage: &usize| self.cast.client_host(stage) == host;
+                let here =
+                    |&stage: &usize| client_host(stage, &self.cast.workload.stages[stage]) == host;
                 for stage in self.calls.keys().copied().filter(here).collect::<Vec<_>>() {
                     self.call_again(world, host, stage);
                 }
@@ -257,23 +228,13 @@ impl<'a> Clients<'a> {
         };
         let open = stage.open_batches.is_some();
         let lease = self.cast.abandoned.get(&number).copied().unwrap_or(LEASE);
-        let detours =
-            (self.cast.stand_ins.as_ref()).map(|_| &*self.detours.entry(number).or_default());
-        let then_watch = |first| match detours {
-            Some(detours) => Call::ThenWatch {
-                first: Box::new(first),
-                wait_ms: millis(LEASE) as u64,
-                known: detours.known.clone(),
-            },
-            None => first,
-        };
         let calls = match step {
             Step::Issue => vec![Call::Issue],
-            Step::Submit => vec![then_watch(Call::Submit {
+            Step::Submit => vec![Call::Submit {
                 whole: (!open).then(|| batch(0..stage.senders.len())),
                 estimate: (open && stage.declared).then(estimate),
                 lease_ms: Some(millis(lease) as u64),
-            })],
+            }],
             Step::Add { unanswered } => {
                 *unanswered = stage.batches().count();
                 let batches = (0..).zip(stage.batches().map(batch));
@@ -281,13 +242,7 @@ impl<'a> Clients<'a> {
                 batches.map(add).collect()
             }
             Step::Seal => vec![Call::Seal],
-            Step::Reroute => {
-                let reroutes = &detours.expect("it has stand-ins").reroutes;
-                let (number, reroute) =
-                    (reroutes.len() as u32, reroutes[reroutes.len() - 1].clone());
-                vec![then_watch(Call::Reroute { number, reroute })]
-            }
-            Step::Wait => vec![detours.map_or(Call::Wait, |it| Call::Watch(it.known.clone()))],
+            Step::Wait => vec![Call::Wait],
         };
         for (nth, one) in (0..).zip(calls) {
             call(world, self.cast, host, *id | nth << 48, *coflow, one);
@@ -303,19 +258,7 @@ impl<'a> Clients<'a> {
         else {
             return;
         };
-        if let Response::Status(status) | Response::Unbound(status, _) = &response
-            && let Some((detours, stand_ins)) =
-                (self.detours.get_mut(&stage)).zip(self.cast.stand_ins.as_ref())
-            && detours.heed(stage, &status.troubles, stand_ins)
-        {
-            *step = Step::Reroute;
-            return self.call_again(world, host, stage);
-        }
         let (outcome, error) = match response {
-            Response::Error(error) if error.code == Code::Decided => {
-                *step = Step::Wait;
-                return self.call_again(world, host, stage);
-            }
             Response::Issued(issued) => {
                 (*coflow, *step) = (issued, Step::Submit);
                 return self.call_again(world, host, stage);
@@ -350,7 +293,6 @@ impl<'a> Clients<'a> {
             call(world, self.cast, host, stage as u64, *coflow, Call::Release);
         }
         self.calls.remove(&stage);
-        self.detours.remove(&stage);
         let shortfall = self.cast.account(stage).shortfall();
         if let (Outcome::Complete, Some(shortfall)) = (outcome, shortfall) {
             self.violate(
@@ -379,9 +321,7 @@ impl<'a> Clients<'a> {
                 .set(world, host, ready, Alarm::SourceReady(request));
         }
         let lengths: Vec<_> = stage.flows_of(entry).map(|(_, length)| length).collect();
-        let named = stage.senders[entry].host;
-        let is_sender = host == named || self.cast.lost.contains(&named);
-        if !is_sender || request.parts as usize != lengths.len() {
+        if (host, request.parts as usize) != (stage.senders[entry].host, lengths.len()) {
             self.violate(
                 world,
                 number,
@@ -419,10 +359,7 @@ impl<'a> Clients<'a> {
         let placed = (piece.key.ticket.salt, piece.key.flow, piece.offset);
         if origin.is_some_and(|origin| (origin.salt, origin.flow, origin.offset) != placed) {
             self.violate(world, number, format!("had {origin:?} stored as {piece:?}"));
-        } else if stage.receivers[receiver].host != host
-            && !self.cast.lost.contains(&stage.receivers[receiver].host)
-            && !self.cast.has_spares()
-        {
+        } else if stage.receivers[receiver].host != host {
             self.violate(
                 world,
                 number,
@@ -433,8 +370,9 @@ impl<'a> Clients<'a> {
         } else {
             let bytes = u64::from(piece.length);
             let window_start = world.now - world.now % world.window();
-            let ended = (written.whole).then_some(sender * stage.receivers.len() + receiver);
-            self.cast.account(number).save(window_start, bytes, ended);
+            self.cast
+                .account(number)
+                .save(window_start, bytes, written.whole);
             let watched = self
                 .timeline
                 .as_mut()
@@ -469,13 +407,15 @@ impl Scenario for Clients<'_> {
     }
 }
 
+/// A stage is submitted on one of its receivers, as a job's driver or first task would do.
+fn client_host(number: usize, stage: &Stage) -> HostId {
+    stage.receivers[number % stage.receivers.len()].host
+}
+
 fn call(world: &mut World, cast: &Cast, host: HostId, id: u64, coflow: CoflowId, call: Call) {
     let request = Request {
         coflow,
-        caller: Caller {
-            spares: cast.has_spares().then_some(Spares::Stable),
-            ..cast.mix.caller(id as u32 as usize)
-        },
+        caller: cast.mix.caller(id as u32 as usize),
         call,
     };
     world.input(host, Input::Request(id, Box::new(request)));

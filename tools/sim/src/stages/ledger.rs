@@ -13,8 +13,6 @@ pub struct Account {
     flows: u64,
     saved_bytes: u64,
     saved_flows: u64,
-    /// A bit for each pair of entries. A flow that is rerouted may be saved twice.
-    is_saved: Vec<u64>,
     latest_advance: Nanos,
     longest_wait: Nanos,
 }
@@ -38,24 +36,18 @@ impl Account {
             flows: stage.flows(),
             saved_bytes: 0,
             saved_flows: 0,
-            is_saved: Vec::new(),
             latest_advance: 0,
             longest_wait: 0,
         }
     }
 
-    /// `ended` numbers the pair of entries whose flow these bytes end.
-    pub fn save(&mut self, window_start: Nanos, bytes: u64, ended: Option<usize>) {
+    pub fn save(&mut self, window_start: Nanos, bytes: u64, ends_flow: bool) {
         if window_start > self.latest_advance {
             self.longest_wait = self.longest_wait(window_start);
             self.latest_advance = window_start;
         }
         self.saved_bytes += bytes;
-        if let Some((word, bit)) = ended.map(|pair| (pair / 64, 1 << (pair % 64))) {
-            self.is_saved.resize(self.is_saved.len().max(word + 1), 0);
-            self.saved_flows += u64::from(self.is_saved[word] & bit == 0);
-            self.is_saved[word] |= bit;
-        }
+        self.saved_flows += u64::from(ends_flow);
     }
 
     /// The longest gap between advances with data ready, the gap that is open `now` included.
@@ -96,12 +88,12 @@ mod tests {
         let text = r#"{"hosts": 3, "link_gbps": 1}
             {"id": "s", "arrival_ms": 10, "senders": [[0, 1, 0], [1, 1, 500]], "receivers": [[2, 200]]}"#;
         let mut account = Account::new(&Workload::parse(text).unwrap().stages[0]);
-        account.save(nanos(13.0), 60, None);
-        account.save(nanos(20.0), 40, Some(0));
+        account.save(nanos(13.0), 60, false);
+        account.save(nanos(20.0), 40, true);
         assert_eq!(account.longest_wait(nanos(512.0)), nanos(7.0));
         assert_eq!(account.longest_wait(nanos(530.0)), nanos(20.0));
         assert!(account.shortfall().is_some());
-        account.save(nanos(540.0), 100, Some(1));
+        account.save(nanos(540.0), 100, true);
         assert_eq!(account.longest_wait(nanos(900.0)), nanos(30.0));
         assert_eq!(account.shortfall(), None);
     }

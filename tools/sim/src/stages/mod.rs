@@ -9,7 +9,6 @@ mod ledger;
 mod order;
 #[cfg(test)]
 mod racks;
-pub(crate) mod stand_ins;
 
 use std::sync::atomic::Ordering;
 

@@ -605,10 +605,7 @@ impl World {
                 let input = Input::Summed(node.boots, token);
                 return self.schedule(id, at, id, Action::Input(input));
             }
-            Output::Blame { .. }
-            | Output::Explained(_)
-            | Output::Disputed(_)
-            | Output::Unknown { .. } => return,
+            Output::Blame { .. } | Output::Disputed(_) | Output::Unknown { .. } => return,
             Output::Reply {
                 id,
                 response: Response::Error(loss),

@@ -29,34 +29,45 @@ from distributed.utils_comm import retry
 from tornado.ioloop import PeriodicCallback
 
 from .. import _ipc
-from .._async import in_thread
+from .._async import AsyncClient, in_thread
 from .._client import Client
 from .._deadline import Deadline
 from .._errors import TagflowError
 from .._exchange import Exchange
 from .._files import MapFiles, Pieces
 from . import _categories, _frames
-from ._probe import PATIENCE_SECONDS, Probe, unless_cut_off
 
 # In each heartbeat: the worker's host, or None while it has no daemon that takes new coflows.
 HOST_METRIC = "tagflow_host"
 _PROBE_SECONDS = 2.0
+# After this long without its daemon, a shuffle is better off on Dask's own transport.
+_PATIENCE_SECONDS = 5.0
 # How long a map tries again on a full disk, while the daemons free their copies.
 _FREEING_SECONDS = 15.0
 _PAUSE_SECONDS = 0.5
 
 
 async def install(worker: Worker) -> None:
+    host = None
+
+    async def probe() -> None:
+        nonlocal host
+        try:
+            async with AsyncClient(Client(patience=0)) as client:
+                about = await client.host()
+            host = None if about["draining"] else about["host"]
+        except TagflowError:
+            host = None
+
     async def pieces(id: Any, run_id: int, part: int, maps: Sequence[int]) -> Any:
         run = await worker.extensions["shuffle"]._get_shuffle_run(id, run_id)
         return to_serialize(await run.offload(run.pieces, part, maps))  # type: ignore[no-untyped-call]
 
-    probe = Probe()
-    await probe.look()
+    await probe()
     worker.handlers["tagflow_pieces"] = pieces
-    worker.metrics[HOST_METRIC] = lambda _: probe.host
+    worker.metrics[HOST_METRIC] = lambda _: host
     worker.periodic_callbacks["tagflow"] = PeriodicCallback(
-        probe.look, _PROBE_SECONDS * 1000
+        probe, _PROBE_SECONDS * 1000
     )
 
 
@@ -65,7 +76,7 @@ def _free_copies(coflows: list[str]) -> None:
     with Client(patience=0) as client:
         for coflow in coflows:
             with suppress(TagflowError, TimeoutError):
-                client.release(coflow, timeout=PATIENCE_SECONDS)
+                client.release(coflow, timeout=_PATIENCE_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -135,7 +146,7 @@ class Run(DataFrameShuffleRun):
         with self._opening:
             self.raise_if_closed()
             if self._opened is None:
-                client = Client(patience=PATIENCE_SECONDS)
+                client = Client(patience=_PATIENCE_SECONDS)
                 coflow = self._ask(
                     self.scheduler.tagflow_coflow, issued=client.new_id()
                 )
@@ -153,8 +164,7 @@ class Run(DataFrameShuffleRun):
     def _or_fall_back(self) -> Iterator[None]:
         """An error ends the block, and the run goes on without Tagflow."""
         try:
-            with unless_cut_off():
-                yield
+            yield
         except (TagflowError, OSError, ValueError) as error:
             reason = f"{self.local_address}: {error}"
             self._ask(self.scheduler.tagflow_failed, reason=reason)
@@ -309,7 +319,7 @@ class Run(DataFrameShuffleRun):
                     self._pin.close()
                 if self._opened:
                     # Should this fail, another worker's release or the lease ends the coflow.
-                    self._opened.release(timeout=PATIENCE_SECONDS)
+                    self._opened.release(timeout=_PATIENCE_SECONDS)
             for files in list(self._maps.values()):
                 files.delete()
             shutil.rmtree(self._scratch, ignore_errors=True)

@@ -31,7 +31,6 @@ import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
-import tagflow.spark.Messages.Stalled;
 import tagflow.spark.Messages.Tallied;
 import tagflow.spark.Messages.Testimony;
 
@@ -50,7 +49,7 @@ final class DriverAgent implements DriverPlugin {
   private final Counter coflowsOpened = new Counter();
   private final Counter fallbacks = new Counter();
   private final Executors executors = new Executors();
-  private final StageListener listener = new StageListener(this::onStageEnd, executors);
+  private final StageListener listener = new StageListener(this::sweep, executors);
   private final ScheduledExecutorService prober = Threads.named("probe");
   private final ScheduledExecutorService trier = Threads.named("trial");
   private final ScheduledExecutorService sweeper = Threads.named("sweep");
@@ -75,7 +74,7 @@ final class DriverAgent implements DriverPlugin {
     scheduler = Scheduler.of(spark);
     keeping = new Keeping(scheduler, executors, daemon, settings);
     inquiries = new Inquiries(spark, executors, health, settings.lostAfter());
-    leases = new Leases(daemon, new Lookout(daemon, patience, this::noteTrouble), settings);
+    leases = new Leases(daemon, new Lookout(daemon, patience, this::noteTrouble), settings.lease());
     priority = context.conf().get(Settings.PRIORITY, "");
     context.metricRegistry().register("coflows", coflowsOpened);
     context.metricRegistry().register("fallbacks", fallbacks);
@@ -85,7 +84,6 @@ final class DriverAgent implements DriverPlugin {
       return Map.of();
     }
     boolean keeps = keeping.install();
-    Setup.announce(settings, keeps);
     probe();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);
     Threads.every(sweeper, SWEEP_INTERVAL, this::sweep);
@@ -133,7 +131,7 @@ final class DriverAgent implements DriverPlugin {
     } else if (message instanceof ReadLedger request) {
       return Wire.encode(keeping.read(request));
     } else if (message instanceof Admit request) {
-      return Wire.encode(keeping.admit(request, Stage.find(spark, request.stage())));
+      return Wire.encode(keeping.shuffles.admit(request, Stage.find(spark, request.stage())));
     } else if (message instanceof Tallied report) {
       keeping.shuffles.onTallied(report);
     } else if (message instanceof FindPacks find) {
@@ -145,8 +143,8 @@ final class DriverAgent implements DriverPlugin {
       }
     } else if (message instanceof Pulse pulse) {
       keeping.onPulse(pulse);
-    } else if (message instanceof Deposited || message instanceof Stalled) {
-      keeping.onDepositNews(message);
+    } else if (message instanceof Deposited report) {
+      keeping.onDeposited(report);
     } else if (message instanceof Testimony testimony) {
       inquiries.onTestimony(testimony);
     } else if (message instanceof Crowded crowded) {
@@ -319,11 +317,6 @@ final class DriverAgent implements DriverPlugin {
     }
     stage.coflow = next;
     stage.joiners = 0;
-  }
-
-  private void onStageEnd() {
-    keeping.hurry();
-    sweep();
   }
 
   /** The scheduler says which stages have ended, since the events that tell of it can be lost. */

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Question;
 use crate::engine::Snapshot;
-use crate::http::{App, Refusal, explanation, list, metrics};
+use crate::http::{App, Refusal, list, metrics};
 
 /// The time over which rates are measured.
 pub const SAMPLE: Duration = Duration::from_millis(200);
@@ -57,9 +57,9 @@ async fn answer(app: &App, question: &str) -> Result<String, Refusal> {
     let text = match serde_json::from_str(question) {
         Ok(Question::Vitals) => serde_json::to_string(&vitals(app).await?),
         Ok(Question::Search(search)) => serde_json::to_string(&find(app, &search).await?),
-        Ok(Question::Willing) => serde_json::to_string(&app.engine.is_willing().await),
-        Ok(Question::Explanation(id, ticket)) => {
-            serde_json::to_string(&explanation::remembered(app, id, ticket))
+        Ok(Question::Available) => {
+            let now = app.engine.snapshot(0).await?;
+            serde_json::to_string(&(!now.control.draining && now.disk_fault.is_none()))
         }
         Err(error) => {
             tracing::warn!(%error, "a later version has asked what this one cannot answer");

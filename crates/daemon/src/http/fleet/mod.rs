@@ -2,11 +2,10 @@
 //! costs nothing meanwhile. See `journal/operator-tools.md`.
 
 mod answers;
-pub mod canvass;
 mod condition;
 mod gathered;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use axum::response::Response;
 use futures_util::{Stream, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagflow_api::{Code, CoflowId, Explanation, FleetHost, Found, HostId, Search, Ticket, Vitals};
+use tagflow_api::{Code, FleetHost, Found, HostId, Search, Vitals};
 use tagflow_protocol::request::{self, Interview};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -39,23 +38,15 @@ const LINK_BYTES_PER_QUESTION: u32 = 8 << 10;
 
 /// Each round of questions costs every host something, so further calls wait their turn.
 static ROUNDS: Semaphore = Semaphore::const_new(4);
-/// Tenants may ask for explanations too, and must not take an operator's turn.
-static EXPLANATIONS: Semaphore = Semaphore::const_new(4);
+/// Tenants wait apart, so that they hold up no operator.
+static TENANTS_ROUNDS: Semaphore = Semaphore::const_new(4);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Question {
     Vitals,
     Search(Search),
-    Explanation(CoflowId, Ticket),
-    /// Whether the host takes new coflows.
-    Willing,
-}
-
-impl Question {
-    fn text(&self) -> String {
-        serde_json::to_string(self).expect("the API's types are plain JSON")
-    }
+    Available,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -123,21 +114,17 @@ pub async fn answering(app: &App, hosts: &[HostId]) -> Vec<HostId> {
     heard.map(|(host, _)| host).collect()
 }
 
-/// From the first of these hosts to say that it remembers.
-pub async fn explanation(
-    app: &App,
-    hosts: &[HostId],
-    id: CoflowId,
-    ticket: Ticket,
-) -> Option<Explanation> {
-    let _turn = EXPLANATIONS.acquire().await;
-    let mut answers = pin!(ask_all(app, hosts, &Question::Explanation(id, ticket)));
-    while let Some((_, answer)) = answers.next().await {
-        if let Ok(Some((Some(found), _))) = answer {
-            return Some(found);
+/// The active hosts that answer and would take a new coflow.
+pub async fn available(app: &App) -> Result<BTreeSet<HostId>, Refusal> {
+    let (_turn, chain) = (TENANTS_ROUNDS.acquire().await, app.engine.chain());
+    let mut answers = pin!(ask_all(app, chain.active(), &Question::Available));
+    let mut hosts = BTreeSet::new();
+    while let Some((host, answer)) = answers.next().await {
+        if let Some((true, _)) = answer? {
+            hosts.insert(host);
         }
     }
-    None
+    Ok(hosts)
 }
 
 /// A host's answer and how long it took, or `None` if it is silent.
@@ -148,7 +135,7 @@ fn ask_all<'a, T: DeserializeOwned>(
     hosts: &'a [HostId],
     question: &Question,
 ) -> impl Stream<Item = (HostId, Answer<T>)> + use<'a, T> {
-    let text = question.text();
+    let text = serde_json::to_string(question).expect("the API's types are plain JSON");
     let asked = paced(app, hosts).map(move |host| {
         let text = text.clone();
         async move { (host, ask(app, host, text).await) }

@@ -189,7 +189,7 @@ impl Settings for Context {
 pub trait Epochs {
     fn chain_mut(&mut self) -> &mut Arc<Chain>;
     /// Tells the links of the chain as it now stands.
-    fn publish_chain(&mut self, changes: Option<&[Change]>);
+    fn publish_chain(&mut self);
     fn confirm(&mut self);
     /// See [`Context::is_young`].
     fn be_young(&mut self);
@@ -202,12 +202,11 @@ impl Epochs for Context {
         &mut self.chain
     }
 
-    fn publish_chain(&mut self, changes: Option<&[Change]>) {
+    fn publish_chain(&mut self) {
         let recorded = |group| self.chain.voters(group).map(|it| it.generation);
         (self.ahead).retain(|&group, voters| Some(voters.generation) > recorded(group));
         self.has_moved = true;
         self.link.set_hosts(self.host, self.chain.active().into());
-        self.link.on_epoch(self.now, &self.chain, changes);
         self.contacts.clear();
     }
 

@@ -13,7 +13,6 @@ pub trait Pump {
     fn set_now(&mut self, now: Nanos);
     fn set_wall_clock(&mut self, unix_nanos: u64);
     fn set_config(&mut self, config: Config);
-    fn set_condition(&mut self, condition: link::Condition);
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]);
     fn handle_link_timeout(&mut self);
     fn poll_timer(&mut self) -> Option<Timer>;
@@ -46,15 +45,9 @@ impl Pump for Context {
         self.config = config;
     }
 
-    #[inline]
-    fn set_condition(&mut self, condition: link::Condition) {
-        self.link.set_condition(self.now, condition);
-    }
-
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]) {
         self.stats.bytes_received += (bytes.len() + ENVELOPE_BYTES) as u64;
         if self.is_peer(from)
-            && !self.link.receive_hint(self.now, &self.chain, from, bytes)
             && let Some(reading) = self.link.receive(self.now, from, bytes)
         {
             self.clock.observe(self.now, reading);
@@ -63,7 +56,6 @@ impl Pump for Context {
 
     fn handle_link_timeout(&mut self) {
         self.link.handle_timeout(self.now);
-        self.link.review_hints(self.now, &self.chain);
     }
 
     fn poll_timer(&mut self) -> Option<Timer> {
@@ -117,11 +109,7 @@ impl Pump for Context {
     }
 
     fn stats(&self) -> Stats {
-        let hints = self.link.hint_counts();
         Stats {
-            suspicions: hints.suspicions,
-            suspicions_withdrawn: hints.withdrawn,
-            suspicions_denied: hints.denials,
             calls_in_progress: self.requests.len() as u64,
             peers_silent: self.link.suspects() as u64,
             draining: self.draining,

@@ -77,8 +77,6 @@ pub enum Key {
     Bare,
     /// What the verdict of a complete coflow says of this holder.
     Completed(Ticket),
-    /// A keeper's wall clock, in milliseconds.
-    Latest,
 }
 
 impl Key {

@@ -29,7 +29,6 @@ fn needs_chain(call: &Call) -> bool {
             | Call::Look(_)
             | Call::List(_)
             | Call::Accounts
-            | Call::Hints
             | Call::Interview(_)
             | Call::Propose(_)
     )
@@ -44,9 +43,7 @@ fn names_stranger(call: &Call, chain: &Chain) -> bool {
             names_stranger(first, chain)
         }
         Call::Submit { whole, .. } => whole.as_ref().is_some_and(has_stranger),
-        Call::OpenWith { first: batch, .. }
-        | Call::Add { batch, .. }
-        | Call::Attempt { batch, .. } => has_stranger(batch),
+        Call::Add { batch, .. } | Call::Attempt { batch, .. } => has_stranger(batch),
         Call::Packed(packed) => packed.hosts.iter().copied().any(is_stranger),
         Call::Reroute { reroute, .. } => reroute.moves().any(|one| is_stranger(one.to)),
         _ => false,

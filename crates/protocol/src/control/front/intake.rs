@@ -8,7 +8,7 @@ use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Leases};
 use crate::control::shares::packed_call::{Cut, PackedCall, Purpose};
 use crate::control::shares::{self, routes};
-use crate::request::{Call, Caller, Code, Error, Estimate, Request, RequestId, Response, Spares};
+use crate::request::{Call, Caller, Code, Error, Estimate, Request, RequestId, Response};
 use crate::transport::Port;
 use crate::{CoflowId, MILLISECOND};
 
@@ -36,7 +36,6 @@ impl Control {
                 | Call::Announce
                 | Call::List(_)
                 | Call::Accounts
-                | Call::Hints
                 | Call::Interview(_)
                 | Call::Propose(_)
         );
@@ -83,10 +82,6 @@ impl Control {
                 let accounts = self.accounts();
                 return self.cx.reply(request, Response::Accounts(accounts));
             }
-            Call::Hints => {
-                let hints = self.cx.link().hints(now, self.cx.chain());
-                return self.cx.reply(request, Response::Hints(hints));
-            }
             Call::Interview(step) => return self.interviews.take(&mut self.cx, request, step),
             Call::Propose(proposal) => {
                 return self
@@ -103,14 +98,6 @@ impl Control {
         };
         let checked = call.packed().and_then(|call| {
             self.check_load(id, &caller.tenant, &call)?;
-            if caller.is_independent && call.opens_with_batch() {
-                let message =
-                    "an independent coflow takes its flows in batches, after it is admitted";
-                return Err(Error::new(Code::BadManifest, message));
-            }
-            if let Some(Spares::Listed(hosts)) = &caller.spares {
-                shares::check_hosts(hosts.iter().copied(), self.cx.chain())?;
-            }
             Ok(call)
         });
         if let Ok(Call::Issue) = checked {
@@ -180,7 +167,7 @@ impl Control {
             .retry_after(200))
     }
 
-    /// A submission also gives its cut.
+    /// A whole submission also gives its cut.
     fn packed_op(&self, packed: PackedCall) -> Result<(Op, Option<Box<Cut>>), Error> {
         shares::check_hosts(packed.hosts.into_iter(), self.cx.chain())?;
         Ok(match packed.purpose {
@@ -188,9 +175,8 @@ impl Control {
                 estimate,
                 lease_ms,
                 cut,
-                stays_open,
             } => (
-                self.submission((Some(packed.entry), stays_open), estimate, lease_ms)?,
+                self.submission(Some(packed.entry), estimate, lease_ms)?,
                 Some(cut),
             ),
             Purpose::Add => (Op::Add(packed.entry), None),
@@ -199,7 +185,7 @@ impl Control {
 
     fn submission(
         &self,
-        (first, stays_open): (Option<Entry>, bool),
+        whole: Option<Entry>,
         estimate: Option<Estimate>,
         lease_ms: Option<u64>,
     ) -> Result<Op, Error> {
@@ -212,8 +198,7 @@ impl Control {
         }
         let complete_ms = lease_ms.or(config.complete_lease.map(|n| n / MILLISECOND));
         Ok(Op::Submit {
-            first,
-            stays_open: stays_open.then_some(true),
+            whole,
             estimate,
             lease: Leases {
                 ms: lease_ms.unwrap_or(config.lease / MILLISECOND),
@@ -231,11 +216,8 @@ impl Control {
                 whole: None,
                 estimate,
                 lease_ms,
-            } => self.submission((None, false), estimate, lease_ms)?,
-            Call::Submit { .. }
-            | Call::OpenWith { .. }
-            | Call::Add { .. }
-            | Call::Attempt { .. } => {
+            } => self.submission(None, estimate, lease_ms)?,
+            Call::Submit { .. } | Call::Add { .. } | Call::Attempt { .. } => {
                 unreachable!("these have been packed")
             }
             Call::Reroute { number, reroute } => {
@@ -264,7 +246,6 @@ impl Control {
             | Call::LogSums(_)
             | Call::List(_)
             | Call::Accounts
-            | Call::Hints
             | Call::Interview(_)
             | Call::Propose(_)
             | Call::ThenWait { .. }

@@ -8,7 +8,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::Control;
 use crate::control::context::{Clients, Timer};
-use crate::control::link::Ailment;
 use crate::control::message::{Message, ToKeeper};
 use crate::request::{Code, Error, RequestId, Response};
 use crate::{CoflowId, HostId, Nanos};
@@ -94,8 +93,7 @@ impl Control {
     fn prospect(&self, id: CoflowId) -> Prospect {
         let (cx, mut prospect) = (&self.cx, Prospect::default());
         for &host in cx.keepers_of(id) {
-            let is_silent = cx.link().ailment(host) == Some(Ailment::Silent);
-            if is_silent || cx.link().is_doubtful(host) || !cx.is_peer(host) {
+            if cx.link().is_doubtful(host) || !cx.is_peer(host) {
                 prospect.absent += 1;
             } else if !self.keeper.knows_boot_of(cx, host) {
                 prospect.unheard += 1;

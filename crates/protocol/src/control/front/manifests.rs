@@ -13,7 +13,7 @@ impl Op {
     /// The compressed size of its batch or reroute, unless that is small.
     pub(super) fn large_manifest(&self) -> Option<u64> {
         let entry = match self {
-            Self::Submit { first, .. } => first.as_ref()?,
+            Self::Submit { whole, .. } => whole.as_ref()?,
             Self::Add(entry) | Self::Reroute(entry) => entry,
             _ => return None,
         };

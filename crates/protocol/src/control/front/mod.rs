@@ -58,8 +58,6 @@ struct Pending {
     op: Op,
     /// Until the call is first sent.
     cut: Option<Box<Cut>>,
-    /// It submits a coflow of many hosts that this one would first have to greet, and a keeper would not.
-    has_strangers: bool,
     origin: Origin,
     /// The trouble that a waiter knows of, if it wants to hear of any other.
     watch: Option<Troubles>,

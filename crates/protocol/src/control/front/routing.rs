@@ -17,9 +17,6 @@ use crate::{CoflowId, HostId, MILLISECOND, SECOND};
 /// Hops after which a call pauses between tries, as stewards may be duelling.
 const EAGER_HOPS: u32 = 4;
 
-/// Handshakes with more members than this take a steward longer than the hop to a keeper: `journal/cold-sessions.md`.
-const MOST_STRANGERS: usize = 32;
-
 /// Whether the host is silent, though not yet for as long as a steward may work on a draft.
 fn is_hushed(cx: &Context, host: HostId) -> bool {
     let longest = (cx.config().call_timeout).min(cx.config().host_timeout / 2);
@@ -43,9 +40,7 @@ impl Control {
         let waits = matches!(origin, Origin::Waiter(_, until) if self.cx.now() < until);
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
-        let members = cut.iter().flat_map(|it| it.parts.keys().copied());
         let mut pending = Pending {
-            has_strangers: self.cx.chain().strangers_to(self.cx.host(), members) > MOST_STRANGERS,
             may_outrun_issue: matches!(op, Op::Submit { .. }) && id.is_issued(),
             id,
             caller,
@@ -56,11 +51,7 @@ impl Control {
             unbound,
             binds,
             target: None,
-            via: self.members.steward_of(id).or(match origin {
-                // A steward that was silent for a moment may be heard again, and a keeper could only end its draft.
-                Origin::Member(ticket) => self.members.term_of(ticket),
-                _ => None,
-            }),
+            via: self.members.steward_of(id),
             avoid: None,
             hops: 0,
             began: Some(self.cx.now()),
@@ -78,8 +69,7 @@ impl Control {
         let promised = self.keeper.promised(id);
         let via = call.via.filter(|term| usable(term.host));
         let avoid = call.via.or(call.avoid);
-        let may_lead = !cx.is_draining() && !call.has_strangers;
-        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && may_lead;
+        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && !cx.is_draining();
         if self.stewards.contains_key(&id) || self.keeper.last(id).is_some() {
             (cx.host(), Route::Steward)
         } else if let Some(term) = via {
@@ -90,11 +80,8 @@ impl Control {
             let keepers = cx.keepers_of(id).iter().copied();
             let leaving = |host| cx.is_draining() && host == cx.host();
             let keepers = keepers.filter(|&h| usable(h) && !leaving(h));
-            let link = cx.link();
-            // A wide submission waits for the keeper that it has chosen.
-            let ails = |host| call.has_strangers && link.ailment(host).is_some();
-            let keeper =
-                keepers.min_by_key(|&it| (ails(it), link.is_doubtful(it), link.is_congested(it)));
+            let keeper = keepers
+                .min_by_key(|&host| (cx.link().is_doubtful(host), cx.link().is_congested(host)));
             (keeper.unwrap_or(cx.host()), Route::Keeper { avoid })
         }
     }
@@ -109,9 +96,8 @@ impl Control {
         };
         self.cx
             .rewatch(call.target.replace(target), Some(target), call.closeness());
-        // Any keeper will do, so one that may be dead is not waited for. But one that deals out a wide
-        // coflow answers late, and a second draft would end the first.
-        let choice = route != Route::Steward && target != self.cx.host() && !call.has_strangers;
+        // Any keeper will do, so one that may be dead is not waited for.
+        let choice = route != Route::Steward && target != self.cx.host();
         let review = choice.then(|| self.cx.now() + self.cx.link().doubt_time());
         let at = review.map_or(call.deadline, |at| at.min(call.deadline));
         self.cx.set_timer(Timer::Call(number), at);
@@ -298,13 +284,8 @@ impl Control {
                     self.on_lent(net, loan, share, silent);
                 }
             }
-            // After a lost quorum or wrong clocks the keepers admit only what its issuer has told them of, and this call
-            // may have overtaken that.
-            Answer::Error(error)
-                if current
-                    && call.may_outrun_issue
-                    && [record::lost(), record::blank()].contains(&error) =>
-            {
+            // After a lost quorum the keepers admit only what its issuer has told them of, and this call may have overtaken that.
+            Answer::Error(error) if current && call.may_outrun_issue && error == record::lost() => {
                 call.may_outrun_issue = false;
                 self.cx.rewatch(call.target.take(), None, call.closeness());
                 let at = self.cx.now() + self.cx.link().patience() / 4;

@@ -96,7 +96,6 @@ impl Detours {
 impl Link {
     pub fn set_hosts(&mut self, own: HostId, hosts: Arc<[HostId]>) {
         (self.detours.own, self.detours.hosts) = (own, hosts);
-        self.hints.host = own;
     }
 
     pub(super) fn knock_if_detoured(&mut self, host: HostId) {

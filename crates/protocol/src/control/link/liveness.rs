@@ -1,6 +1,6 @@
 //! Whether a peer is alive: probes, silence, and forgetting a link that is idle or dead.
 //!
-//! This is the only failure detector that verdicts rest on: the transport hands it each peer that leaves flows unanswered.
+//! This is the only failure detector: the transport hands it each peer that leaves flows unanswered.
 //!
 //! Liveness is per peer, however many coflows depend on it. Silence is counted in this host's own
 //! ticks, so a host that was paused does not wake to find everyone else dead. Under overload the
@@ -21,6 +21,8 @@ const LINGER_TICKS: u32 = 12;
 const CASUAL_TICKS: u32 = 4;
 /// With fewer silent peers than this, detours to all of them are found within seconds.
 const MANY_PEERS: usize = 16;
+/// The most silent peers that a host tells others of.
+const MOST_RUMOURS: usize = 16;
 /// A role's timer outlasts the strain that it was set under, so it follows the tick only this far.
 const LONGEST_TICK_FOR_TIMERS: Nanos = SECOND;
 
@@ -47,9 +49,7 @@ impl Link {
                     .unwrap_or(u32::MAX);
             }
         }
-        for host in Vec::from_iter(self.peers.keys().copied()) {
-            self.review_doubt(host);
-        }
+        self.list_doubted();
         self.strained_tick = self.tick;
         self.forget_ticks = (2 * host_timeout / self.tick) as u32;
     }
@@ -104,20 +104,30 @@ impl Link {
     /// Whether to tell a client that the peer is silent. If others have waited for it, this host need
     /// not wait as long again. That is hearsay, so no verdict rests on it.
     pub fn is_silent(&self, host: HostId) -> bool {
-        self.is_suspect(host) || (self.is_said_to_be_silent(host) && self.is_doubtful(host))
+        self.is_suspect(host) || (self.is_rumoured(host) && self.is_doubtful(host))
     }
 
-    /// At least the hosts that are doubtful or suspect, or have any silence or [ailment](Self::ailment). So a role need
-    /// not ask about each of its thousands.
+    pub fn is_rumoured(&self, host: HostId) -> bool {
+        self.peers.get(&host).is_some_and(|peer| peer.rumoured)
+    }
+
+    /// Another host has found this one silent.
+    pub fn hear_rumour(&mut self, host: HostId) {
+        if let Some(peer) = self.peers.get_mut(&host) {
+            peer.rumoured = true;
+            self.doubted.insert(host);
+        }
+    }
+
+    /// At least the peers that are doubtful, rumoured or suspect, or have any silence. So a role need not ask
+    /// about each of its thousands.
     pub fn doubted(&self) -> &BTreeSet<HostId> {
         &self.doubted
     }
 
-    pub(super) fn review_doubt(&mut self, host: HostId) {
-        match self.peers.get(&host).is_some_and(Peer::is_doubted) || self.hints.may_ail(host) {
-            true => self.doubted.insert(host),
-            false => self.doubted.remove(&host),
-        };
+    fn list_doubted(&mut self) {
+        let doubted = self.peers.iter().filter(|(_, peer)| peer.is_doubted());
+        self.doubted = doubted.map(|(&host, _)| host).collect();
     }
 
     /// Returns how many things it looked at.
@@ -129,18 +139,25 @@ impl Link {
         self.peers.len()
     }
 
+    /// Some peers that this host has found silent, and not heard from since.
+    pub fn rumours(&self) -> Vec<HostId> {
+        let suspects = self.suspects.iter().filter(|&&host| self.is_suspect(host));
+        suspects
+            .chain(&self.wronged)
+            .take(MOST_RUMOURS)
+            .copied()
+            .collect()
+    }
+
     /// Whether the peer has missed a few repeats. That is reason to ask another, not to blame it.
     pub fn is_doubtful(&self, host: HostId) -> bool {
         self.peers.get(&host).is_some_and(|peer| peer.retries >= 2)
     }
 
-    /// For how long the peer has had bytes to acknowledge promptly, and has acknowledged none. A backlog
-    /// that moves is no stall.
+    /// For how long the peer has had bytes to acknowledge, and has acknowledged none. A backlog that
+    /// moves is no stall.
     pub fn stall(&self, now: Nanos, host: HostId) -> Nanos {
-        let waiting = self
-            .peers
-            .get(&host)
-            .filter(|peer| peer.outbound.is_awaited());
+        let waiting = self.peers.get(&host).filter(|peer| peer.outbound.len() > 0);
         waiting.map_or(0, |peer| now.saturating_sub(peer.moved_at))
     }
 
@@ -191,7 +208,7 @@ impl Link {
     pub fn probe(&mut self, now: Nanos, host: HostId) {
         let peer = self.peer(now, host);
         (peer.is_casual, peer.held_until) = (false, None);
-        if !peer.outbound.is_awaited() {
+        if self.peer(now, host).outbound.len() == 0 {
             self.send(now, host, PROBE);
         }
         // A link that is made again may begin with news of a gap, which then serves as the probe.
@@ -227,14 +244,13 @@ impl Link {
                 self.peers
                     .entry(host)
                     .and_modify(|peer| (peer.silent, peer.unexcused) = (0, 0));
-                self.review_doubt(host);
             }
         }
     }
 
     /// A silent peer that is heard from is alive, and its answer is late. When nearly everything is
     /// lost, this is the only sign of overload.
-    pub(super) fn on_heard(&mut self, now: Nanos, from: HostId, repeats: bool) {
+    pub(super) fn on_heard(&mut self, now: Nanos, from: HostId) {
         let Some(peer) = self.peers.get_mut(&from) else {
             return;
         };
@@ -245,9 +261,7 @@ impl Link {
         // A repeat that rides on the acknowledgement costs no datagram. Under strain, the ticks of
         // silence are as slow to come as the next repeat.
         let is_put_off = self.strained_tick > self.tick && peer.retries > EAGER_REPEATS;
-        // The peer may repeat because it lacks an answer, which was to be its acknowledgement.
-        let may_lack_answer = repeats && !peer.outbound.is_awaited();
-        if peer.ack_at.is_some() && (is_silent || is_put_off || may_lack_answer) {
+        if peer.ack_at.is_some() && (is_silent || is_put_off) {
             peer.outbound.rewind();
         }
     }
@@ -310,14 +324,12 @@ impl Link {
 
     fn on_tick(&mut self, now: Nanos) {
         let (mut quiet, mut longest_silence) = (Vec::new(), (0, 0));
-        let mut doubted = Vec::new();
         self.peers.retain(|&host, peer| {
             peer.idle = peer.idle.saturating_add(1);
             peer.unconfirmed = peer.unconfirmed.saturating_add(1);
             peer.silent = peer.silent.saturating_add(peer.outbound.in_flight().into());
             let unexcused = peer.outbound.in_flight() && peer.excused_until <= now;
             peer.unexcused = peer.unexcused.saturating_add(unexcused.into());
-            doubted.extend(peer.is_doubted().then_some(host));
             if let Some(kind) = peer.watchers.iter().position(|&count| count > 0) {
                 // Hearing a peer does not show that it hears us, so it only defers the probe.
                 if peer.idle >= PROBE_TICKS[kind] || peer.unconfirmed >= 2 * PROBE_TICKS[kind] {
@@ -342,7 +354,12 @@ impl Link {
         if self.peers.len() < self.peers.capacity() / 4 {
             self.peers.shrink_to_fit();
         }
-        doubted.into_iter().for_each(|host| self.review_doubt(host));
+        self.list_doubted();
+        let silent = self.peers.iter().filter(|(_, peer)| peer.silent > 1);
+        let suspects = silent
+            .map(|(&host, _)| host)
+            .filter(|&host| self.is_suspect(host));
+        self.suspects = suspects.take(MOST_RUMOURS).collect();
         self.tick_paths(now);
         quiet.into_iter().for_each(|host| self.probe(now, host));
         if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {

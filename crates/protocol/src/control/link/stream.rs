@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::Haste;
+use crate::control::positional;
 use crate::{MILLISECOND, Nanos};
 
 /// The most bytes in flight to one peer: a quarter of the smallest queue on the path.
@@ -20,9 +20,6 @@ pub struct Outbound {
     next: u64,
     /// The end of all that was ever sent.
     sent: u64,
-    /// The end of the bytes whose acknowledgement is [awaited](super::haste), and of the last answer.
-    awaited: u64,
-    answered: u64,
 }
 
 impl Outbound {
@@ -36,30 +33,11 @@ impl Outbound {
         }
     }
 
-    pub fn push(&mut self, message: &[u8], haste: Haste) {
-        let mut length = [0; 5];
-        let length = postcard::to_slice(&(message.len() as u32), &mut length).expect("it fits");
-        self.bytes.reserve(length.len() + message.len());
-        self.bytes.extend(&*length);
+    pub fn push(&mut self, message: &[u8]) {
+        self.bytes
+            .extend(positional::encode(&(message.len() as u32)));
         self.bytes.extend(message);
         self.ends.push_back(self.end());
-        match haste {
-            Haste::Prompt => self.await_all(),
-            Haste::Answer => self.answered = self.end(),
-            Haste::Unhurried => {}
-        }
-    }
-
-    pub fn await_all(&mut self) {
-        self.awaited = self.end();
-    }
-
-    pub fn await_answers(&mut self) {
-        self.awaited = self.awaited.max(self.answered);
-    }
-
-    pub fn is_awaited(&self) -> bool {
-        self.awaited > self.acked
     }
 
     pub fn len(&self) -> usize {

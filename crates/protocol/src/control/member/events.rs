@@ -29,12 +29,6 @@ impl Members {
                 });
             }
             Notice::Answer(ticket, Question::Supply) => self.check_supplies(cx, net, ticket),
-            Notice::Answer(ticket, Question::Sample) => {
-                let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
-                self.with(cx, net, ticket, |member, cx, all, net| {
-                    member.take_sample(cx, all, net, ahead)
-                });
-            }
             Notice::Answer(ticket, question) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
                     member.on_answer(cx, all, net, question)

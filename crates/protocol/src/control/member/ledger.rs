@@ -80,14 +80,6 @@ pub struct Demand {
     pub receives: bool,
 }
 
-impl Demand {
-    /// Room that `is_awaited` is no reason to refuse a share.
-    pub fn unless_awaited(self, is_awaited: bool) -> Self {
-        let receives = self.receives && !is_awaited;
-        Self { receives, ..self }
-    }
-}
-
 /// How long a refusal holds.
 #[derive(Clone, Copy)]
 enum Lasts {
@@ -290,7 +282,8 @@ impl Ledger {
             );
         }
         if demand.receives {
-            self.check_sizes(cx, tenant, new)?;
+            self.check_size(cx, Some(tenant), new.bytes())?;
+            self.check_size(cx, None, new.bytes().saturating_add(new.tables()))?;
         }
         if is_new && cx.is_draining() {
             return Err(draining(cx));
@@ -315,54 +308,13 @@ impl Ledger {
             let reason = format!("allows tenant {tenant:?} {most} unreleased coflows");
             return refuse(Code::OverQuota, reason, Lasts::if_fits_alone(most > 0));
         }
-        match demand.receives {
-            true => self.check_growth(cx, tenant, old, new),
-            false => Ok(()),
+        if !demand.receives {
+            return Ok(());
         }
-    }
-
-    fn check_sizes(&self, cx: &Context, tenant: &str, charge: Charge) -> Result<(), Error> {
-        self.check_size(cx, Some(tenant), charge.bytes())?;
-        self.check_size(cx, None, charge.bytes().saturating_add(charge.tables()))
-    }
-
-    /// The part of [`Self::admit`] that is about bytes.
-    pub fn check_growth(
-        &self,
-        cx: &Context,
-        tenant: &str,
-        old: Option<Charge>,
-        new: Charge,
-    ) -> Result<(), Error> {
-        self.check_sizes(cx, tenant, new)?;
-        let was = old.unwrap_or_default();
         // A new coflow of unknown size needs room for something.
-        let more = (new.bytes().saturating_sub(was.bytes())).max(old.is_none().into());
+        let more = (new.bytes().saturating_sub(was.bytes())).max(is_new.into());
         let tables = new.tables().saturating_sub(was.tables());
         self.check_room(cx, Some(tenant), (more, tables), None)
-    }
-
-    /// The most bytes that a coflow could be promised beyond those that it has, if it `is_here`.
-    pub fn room_for(&self, cx: &Context, tenant: &str, is_here: bool) -> u64 {
-        let (charge, receives) = (Charge::default(), true);
-        let old = is_here.then_some(charge);
-        if cx.is_draining()
-            || self
-                .admit(cx, tenant, old, Demand { charge, receives })
-                .is_err()
-        {
-            return 0;
-        }
-        let (room, used) = (
-            self.unpromised(),
-            self.tenants.get(tenant).map_or(0, |it| it.bytes),
-        );
-        let quota = cx.config().quota(tenant).bytes;
-        let left = quota.map(|most| u128::from(most).saturating_sub(used) as u64);
-        room.min(
-            left.or(self.left_of_portion(cx, tenant, room))
-                .unwrap_or(room),
-        )
     }
 
     /// Sources have a limit of their own, and one that they share with flows.

@@ -33,11 +33,7 @@ impl Members {
             share.parts.retain(|it| !it.receives.is_empty());
         }
         let demand = Room::default().with(share.parts.iter(), |_| false);
-        let admit = |demand| self.all.ledger.admit(cx, &brief.tenant, None, demand);
-        // The room that a coflow has left for its readers may still be an earlier read's.
-        let has_margin =
-            || (self.members.values()).any(|it| it.id == brief.id && it.leaves_margin());
-        match admit(demand).or_else(|_| admit(demand.unless_awaited(has_margin()))) {
+        match self.all.ledger.admit(cx, &brief.tenant, None, demand) {
             Err(error) if error.code != Code::Draining && !self.members.contains_key(&ticket) => {
                 Err(error)
             }

@@ -26,7 +26,6 @@ mod events;
 mod intake;
 mod lease;
 mod ledger;
-mod line;
 mod loans;
 mod notes;
 mod orders;
@@ -60,7 +59,6 @@ use self::state::Tie;
 pub use self::supplies::PATIENCES_PER_RENEWAL;
 use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Timer};
-use super::link::Condition;
 use super::message::{Readings, Standing};
 use super::record;
 use super::register::Ballot;
@@ -153,25 +151,12 @@ impl Members {
         self.all.ledger.account(accounts);
     }
 
-    #[inline]
-    pub fn condition(&self, cx: &Context) -> Condition {
-        Condition {
-            is_closed: cx.is_draining() || self.all.ledger.disk.fault.is_some(),
-            room: self.all.ledger.unpromised(),
-        }
-    }
-
     pub fn reserved(&self) -> u64 {
         self.all.ledger.reserved()
     }
 
     pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
         self.members.get(&ticket).map(|member| &*member.tenant)
-    }
-
-    /// Of any tenant that has had a share here, by its [hash](crate::transport::Profile::tenant).
-    pub fn tenant_named(&self, hash: u32) -> Option<&str> {
-        self.all.tenants.get(&hash).map(|name| &**name)
     }
 
     pub fn id_of(&self, ticket: Ticket) -> Option<CoflowId> {
@@ -242,7 +227,6 @@ impl Members {
         member.tell_debt(cx);
         member.tell_sums(cx);
         member.retract_doubt(cx);
-        member.tend_samples(cx.now());
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));

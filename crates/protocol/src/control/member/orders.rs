@@ -75,11 +75,6 @@ impl Members {
                     member.on_excused(from, excuse)
                 });
             }
-            ToMember::AskRoom(id, tenant, number) => {
-                let is_here = self.members.contains_key(&ticket);
-                let room = self.all.ledger.room_for(cx, &tenant, is_here);
-                cx.tell_steward(from, id, ToSteward::Room(number, room));
-            }
             ToMember::AskAgain => {
                 self.with(cx, net, ticket, |member, cx, _, _| member.ask_again(cx));
             }
@@ -162,7 +157,6 @@ impl Members {
             Some(_) => {}
             None => {
                 let demand = Room::default().with(share.parts.iter(), |_| false);
-                let demand = demand.unless_awaited(brief.awaits_room.is_some());
                 let admit = |this: &Self, cx: &Context| {
                     (this.all.ledger).admit(cx, &brief.tenant, None, demand)
                 };

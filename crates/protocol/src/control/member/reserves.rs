@@ -67,16 +67,11 @@ struct Batch {
     /// What the others share, and the lengths of their offered flows.
     shared: (u64, u128),
     unsaved: u64,
-    /// It waits for room, and has none meanwhile.
-    is_lapsed: bool,
 }
 
 impl Batch {
     fn sums(&self) -> Sums {
-        match self.is_lapsed {
-            true => Sums::default(),
-            false => self.own + Sums::of(self.shared.0, self.shared.1),
-        }
+        self.own + Sums::of(self.shared.0, self.shared.1)
     }
 
     /// Groups do not overlap, and the entries of one begin within a stride of each other.
@@ -252,14 +247,6 @@ impl Reserves {
 
     pub fn set_lapsed(&mut self, are_lapsed: bool) {
         (self.open.iter_mut()).for_each(|open| open.are_lapsed = are_lapsed);
-    }
-
-    /// Returns whether it had lapsed before.
-    pub fn set_batch_lapsed(&mut self, batch: u32, mut is_lapsed: bool) -> bool {
-        self.edit(batch, |it| {
-            std::mem::swap(&mut it.is_lapsed, &mut is_lapsed)
-        });
-        is_lapsed
     }
 
     pub fn remove(&mut self, batch: u32) {

@@ -1,13 +1,11 @@
 //! What all of a host's coflows draw on.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use super::ledger::Ledger;
 use super::readers::Readers;
 use super::source::Tokens;
 use super::supplies::Supplies;
-use crate::control::context::Context;
 use crate::io::StoredFlow;
 use crate::{FlowKey, Nanos, Ticket};
 
@@ -29,18 +27,9 @@ pub struct Resources {
     /// By token, the coflows that wait for a record to be synced, and how many have.
     pub unsynced: BTreeMap<u64, Ticket>,
     syncs: u64,
-    /// When a member may next tell its waits with no report.
-    pub may_tell_waits_at: Nanos,
-    /// The tenants that have had a share here, by the hash that the transport counts their bytes under.
-    pub tenants: BTreeMap<u32, Arc<str>>,
 }
 
 impl Resources {
-    /// Whether it has just restarted. The last reservations may not have been synced, and come back with their shares.
-    pub fn awaits_shares(&self, cx: &Context) -> bool {
-        !self.rejoining.is_empty() && cx.now() < self.booted_at + cx.link().patience()
-    }
-
     /// A token for a coflow's record. The keeper's count up from 1.
     pub fn await_sync(&mut self, ticket: Ticket) -> u64 {
         self.syncs += 1;

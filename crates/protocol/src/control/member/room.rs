@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::ledger::{Charge, Demand};
-use super::line::Line;
 use super::reserves::{Reserves, Sums};
 use crate::control::disk::Reservation;
 use crate::control::shares::Part;
@@ -44,24 +43,6 @@ pub struct Room {
     pub restored: Option<Box<Charge>>,
     /// It has room that may not fit its tenant's quota, and gets no credit until that is known.
     pub in_doubt: bool,
-    /// Set if it waits for room where another coflow would fail.
-    pub wait: Option<Box<Wait>>,
-    /// The offered bytes of the batches that wait in line, which ask for no room until their turn.
-    pub deferred: u64,
-}
-
-#[derive(Default)]
-pub struct Wait {
-    /// The whole coflow waits.
-    pub is_short: bool,
-    /// Since when it has, and how many bytes it had written then.
-    pub since: Option<(Nanos, u64)>,
-    pub line: Line,
-    pub leaves_margin: bool,
-    /// The most that one batch has declared for this host. Any of it may have gone to a spare.
-    pub largest_part: u64,
-    /// The steward has been told that something waits.
-    pub has_told: bool,
 }
 
 impl Room {
@@ -75,7 +56,7 @@ impl Room {
 
     /// The offered bytes that no reservation covers.
     pub fn uncovered(&self, sums: Sums) -> u64 {
-        (self.offered.saturating_sub(narrow(sums.used))).saturating_sub(self.deferred)
+        self.offered.saturating_sub(narrow(sums.used))
     }
 
     /// Its charge with other reservations. Flows keep the room that they have: those that a new
@@ -100,16 +81,6 @@ impl Room {
         charge.allowed = charge.allowed.min(self.uncovered(sums));
         let receives = true;
         Some(Demand { charge, receives })
-    }
-
-    /// Its charge with those reservations, and with room for every offer that asks for it.
-    pub fn with_all(&self) -> Charge {
-        let sums = self.reserves.lapsed().unwrap_or(self.reserves.sums());
-        Charge {
-            declared: narrow(sums.declared),
-            allowed: self.uncovered(sums),
-            ..self.charge
-        }
     }
 
     /// What the coflow would need with these parts added.

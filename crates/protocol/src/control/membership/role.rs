@@ -491,7 +491,7 @@ impl Membership {
     /// The chain has gained these changes, or with `None` any at all.
     pub fn on_epoch(&mut self, cx: &mut Context, net: &mut Port, changes: Option<&[Change]>) {
         let (own, chain) = (cx.host(), cx.chain().clone());
-        cx.publish_chain(changes);
+        cx.publish_chain();
         cx.review_bareness();
         self.steward.forget_defeats(cx);
         cx.hasten_seconding();

@@ -41,7 +41,7 @@ pub struct Ask {
     /// Until then its client wants no answer but a verdict. Only the front's own host is told.
     #[cbor(skip)]
     pub waits_until: Nanos,
-    /// Likewise the parts of a submission's batch, which spare the steward that work.
+    /// Likewise a whole submission's parts, which spare the steward that work.
     #[cbor(skip)]
     pub cut: Option<Box<Cut>>,
 }
@@ -94,14 +94,11 @@ pub enum Op {
     #[n(0)]
     Submit {
         #[n(0)]
-        first: Option<Entry>,
+        whole: Option<Entry>,
         #[n(1)]
         estimate: Option<Estimate>,
         #[n(2)]
         lease: Leases,
-        /// Set if more batches may follow the `first`.
-        #[n(3)]
-        stays_open: Option<bool>,
     },
     #[n(1)]
     Add(#[n(0)] Entry),
@@ -157,21 +154,9 @@ impl Op {
     /// The [key](Entry::key) of the batch or the reroute that it is about.
     pub fn entry_key(&self) -> Option<u64> {
         match self {
-            Self::Submit { first, .. } => first.as_ref().map(Entry::key),
+            Self::Submit { whole, .. } => whole.as_ref().map(Entry::key),
             Self::Add(entry) | Self::Reroute(entry) => Some(entry.key()),
             &Self::Bind(key) => Some(key),
-            _ => None,
-        }
-    }
-
-    /// The digest of its batch, if it submits a coflow whole.
-    pub fn whole(&self) -> Option<u64> {
-        match self {
-            Self::Submit {
-                first,
-                stays_open: None,
-                ..
-            } => first.as_ref().map(|it| it.digest),
             _ => None,
         }
     }

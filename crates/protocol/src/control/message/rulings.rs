@@ -3,9 +3,7 @@
 use crate::HostId;
 use crate::control::message::{Decision, Op};
 use crate::control::record::fates::not_independent;
-use crate::control::record::{
-    Entry, Record, expired, not_found, other_manifest, permit_owner, released,
-};
+use crate::control::record::{Entry, Record, expired, not_found, permit_owner, released};
 use crate::request::{Caller, Code, Error};
 
 impl Record {
@@ -32,7 +30,9 @@ impl Record {
         permit_owner(caller, &self.tenant, &self.key)?;
         match op {
             Op::Release | Op::Renew => Ok(()),
-            Op::Submit { .. } if op.whole() != self.whole => Err(other_manifest()),
+            Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
+                Error::new(Code::Conflict, "this ID is in use with another manifest"),
+            ),
             Op::Submit { .. } if usize::from(caller.spare_copies) + 1 != self.wanted_copies() => {
                 let message = "this ID is in use with another number of copies";
                 Err(Error::new(Code::Conflict, message))
@@ -54,11 +54,7 @@ impl Record {
             {
                 Err(not_independent())
             }
-            Op::Submit {
-                stays_open: Some(_),
-                ..
-            }
-            | Op::Add(_)
+            Op::Add(_)
             | Op::Withdraw(_)
             | Op::Follow(_)
             | Op::Reroute(_)

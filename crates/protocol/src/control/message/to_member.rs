@@ -78,9 +78,6 @@ pub enum ToMember {
     /// A holder's answer to that.
     #[n(27)]
     SavedTerms(#[n(0)] Vec<Reading>),
-    /// Say under this number how much of this tenant's coflow the host would take. It need not be a member.
-    #[n(28)]
-    AskRoom(#[n(0)] CoflowId, #[n(1)] String, #[n(2)] u32),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -187,10 +184,6 @@ pub struct Brief {
     /// See [`Leases::permit_ms`](crate::control::record::Leases::permit_ms).
     #[n(19)]
     pub permit_ms: Option<u64>,
-    /// Set if a lack of room is to be waited out, and told in an [`Outlook`](super::Outlook). It is true if a receiver
-    /// should leave its readers the room to fetch flows from spares.
-    #[n(24)]
-    pub awaits_room: Option<bool>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.

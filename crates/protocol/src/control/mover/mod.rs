@@ -8,8 +8,7 @@
 //!    that a complete [census](crate::control::register::Census) made.
 //! 3. **A seal is never withdrawn.** Every sealed voter keeps trying to finish the move, if need be to
 //!    the voters that the group already has. So a mover seals only after a look shows that it can finish.
-//! 4. **A voter that is excused counts as having lost its state.** That is one which an operator has declared
-//!    destroyed, or an [absentee](Plan::absentee). Only a declaration can make those a quorum.
+//! 4. **Suspicion changes no quorum.** Only hosts that an operator has declared destroyed are excused.
 //!
 //! This file decides when a host starts a move, and [`term`] carries one out.
 
@@ -57,8 +56,6 @@ pub struct Movers {
     obstacles: BTreeSet<HostId>,
     /// The root's voters that an operator has declared destroyed. The chain cannot say so while it needs them.
     declared: BTreeSet<HostId>,
-    /// The groups have been looked through for absentees, as they are once in a boot.
-    has_called_roll: bool,
 }
 
 impl Movers {
@@ -129,9 +126,6 @@ impl Movers {
     }
 
     fn schedule(&self, cx: &mut Context) {
-        if !self.has_called_roll {
-            cx.hasten_timer(Timer::Moves, plan::absent_from(cx));
-        }
         if let Some(at) = self.due.earliest().filter(|_| self.moves.len() < MAX_MOVES) {
             cx.hasten_timer(Timer::Moves, at);
         }
@@ -159,14 +153,6 @@ impl Movers {
     }
 
     pub fn on_timer(&mut self, cx: &mut Context, keeper: &mut Keeper) {
-        if !self.has_called_roll && cx.now() >= plan::absent_from(cx) {
-            self.has_called_roll = true;
-            let has_absentee = |&group: &GroupId| {
-                Plan::of(cx, keeper, group, &self.declared).is_some_and(|it| it.absentee.is_some())
-            };
-            let groups = Vec::from_iter(keeper.groups().filter(has_absentee));
-            self.review(cx, keeper, groups);
-        }
         for group in Vec::from_iter(self.moves.keys().copied()) {
             if self.moves[&group].is_due(cx) {
                 self.with_move(cx, keeper, group, Move::on_timer);

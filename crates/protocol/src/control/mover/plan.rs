@@ -11,19 +11,10 @@ use crate::{HostId, Nanos};
 /// Fewer stable hosts could not do without any of them.
 const FEWEST_LEFT: usize = 3;
 
-/// A mate that has yet to answer this boot's recall by then has been silent for the time of an eviction.
-pub fn absent_from(cx: &Context) -> Nanos {
-    cx.link().born_at + cx.config().evict_after
-}
-
 pub struct Plan {
     pub old: Voters,
-    /// The old voters that a mover counts, which are all but the destroyed, or an absentee.
+    /// The old voters that a mover counts, which are all but the destroyed.
     pub counted: Keepers,
-    /// The one voter of six that a power cut seems to have killed, while nothing else is amiss. The others can
-    /// become sure only by a move without it, which a root must make before it can evict anyone. That is safe
-    /// even if it runs: `journal/absentees.md`.
-    pub absentee: Option<HostId>,
     /// The voters that the chain of this epoch wants.
     pub wanted: Vec<HostId>,
     epoch: Epoch,
@@ -70,11 +61,6 @@ impl Plan {
         {
             return None;
         }
-        let has_relocated = chain.last_relocation(&old.hosts) > old.addresses;
-        let estate = keeper.estate(cx, group);
-        let is_plain = !has_relocated && estate.is_none() && !cx.is_copy;
-        let absentee = (tenure.recall.lone_absentee(&counted, cx.host()))
-            .filter(|_| is_plain && cx.now() >= absent_from(cx));
         let mut wanted = chain.wanted(group);
         wanted.retain(|&host| !is_declared(&host) && !chain.is_destroyed(host));
         // Only the recorded generation has nominees.
@@ -88,13 +74,11 @@ impl Plan {
             wanted.clone_from(&counted.hosts);
         }
         wanted.truncate(Keepers::size_for(wanted.len()));
-        counted.hosts.retain(|&host| Some(host) != absentee);
         Some(Self {
-            absentee,
             is_recorded,
             holds_back_nominee: chain.holds_back_nominee(group),
-            has_relocated,
-            estate,
+            has_relocated: chain.last_relocation(&old.hosts) > old.addresses,
+            estate: keeper.estate(cx, group),
             epoch: chain.epoch().max(old.epoch),
             unheard: (tenure.unheard(cx.host()))
                 .filter(|it| counted.hosts.contains(it))
@@ -158,12 +142,7 @@ impl Plan {
 
     fn newcomers(&self) -> impl Iterator<Item = HostId> {
         let wanted = self.wanted.iter().copied();
-        wanted.filter(|&host| !self.is_incumbent(host))
-    }
-
-    /// Whether the host is a voter, and may stay one though it is down.
-    pub fn is_incumbent(&self, host: HostId) -> bool {
-        self.counted.hosts.contains(&host) || self.absentee == Some(host)
+        wanted.filter(|host| !self.counted.hosts.contains(host))
     }
 
     /// Where a sealed group goes if the wanted voters do not answer: to those that it has, without

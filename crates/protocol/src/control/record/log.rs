@@ -64,9 +64,6 @@ const LOST: u64 = 7 << 32;
 
 const DROPPED: u64 = 8 << 32;
 
-/// The same for a reroute that a steward has made, which has its position for a number.
-const OWN_REROUTE: u64 = 9 << 32;
-
 /// A flow that was read before the verdict, with its [`content_term`](crate::control::record::sums::content_term).
 /// The coflow cannot complete with other bytes in it.
 pub type Reading = (FlowId, Digest);
@@ -101,9 +98,6 @@ pub struct Entry {
     /// Set if its call got no success before the log had its sources' sums. Releases before 0.7.0 gave no such promise.
     #[n(5)]
     pub is_binding: Option<bool>,
-    /// If a steward has put spares in its batch, the digest that it came with.
-    #[n(7)]
-    first_digest: Option<u64>,
 }
 
 impl Entry {
@@ -113,29 +107,6 @@ impl Entry {
 
     pub fn pack_reroute(number: u32, reroute: &Reroute) -> Result<Self, Error> {
         Self::of(REROUTE + u64::from(number), positional::encode(reroute))
-    }
-
-    pub fn pack_own_reroute(position: u32, reroute: &Reroute) -> Result<Self, Error> {
-        Self::of(
-            OWN_REROUTE + u64::from(position),
-            positional::encode(reroute),
-        )
-    }
-
-    /// The same batch, with other receivers.
-    pub fn placed(self, batch: &Batch) -> Result<Self, Error> {
-        let Self { digest, body, .. } = Self::pack(self.number(), batch)?;
-        Ok(Self {
-            digest: xxh3_64_with_seed(&digest.to_le_bytes(), self.digest),
-            first_digest: Some(self.digest),
-            body,
-            ..self
-        })
-    }
-
-    /// Whether this is what a steward has made of that call's entry.
-    pub fn is_from(&self, call: &Self) -> bool {
-        self.first_digest.unwrap_or(self.digest) == call.digest
     }
 
     pub fn pack_sums(number: u32, page: &[SourceSum]) -> Self {
@@ -243,7 +214,6 @@ impl Entry {
             task: None,
             date: None,
             is_binding: None,
-            first_digest: None,
         }
     }
 
@@ -271,7 +241,6 @@ impl Entry {
             task: None,
             date: None,
             is_binding: None,
-            first_digest: None,
         })
     }
 
@@ -296,7 +265,7 @@ impl Entry {
     }
 
     pub fn is_reroute(&self) -> bool {
-        matches!(self.kind(), REROUTE | OWN_REROUTE)
+        (REROUTE..SUMS).contains(&self.key)
     }
 
     pub fn is_reopenings(&self) -> bool {
@@ -309,7 +278,7 @@ impl Entry {
 
     /// Whether it only records something, and gives no member flows.
     pub fn is_note(&self) -> bool {
-        self.key >= READINGS && !self.is_reroute()
+        self.key >= READINGS
     }
 
     /// What it counts for in the limits on manifests. Notes are no client's doing.
@@ -405,9 +374,10 @@ impl Log {
     /// Their positions, in order.
     pub fn reroutes(&self) -> Vec<u32> {
         let first = self.entries.first().filter(|(_, first)| first.is_reroute());
-        let of_kind = |kind: u64| self.later.range(kind..=kind + u64::from(u32::MAX));
-        let later = of_kind(REROUTE).chain(of_kind(OWN_REROUTE));
-        let later = later.map(|(_, &position)| position);
+        let later = self
+            .later
+            .range(REROUTE..SUMS)
+            .map(|(_, &position)| position);
         let mut positions = Vec::from_iter(first.map(|_| 0).into_iter().chain(later));
         positions.sort_unstable();
         positions

@@ -6,12 +6,10 @@
 //!    over hands out what the last one did.
 //! 2. **Each flow has one sender and one receiver** at each length of the log. Only a [reroute](routes) changes them.
 
-pub mod columns;
 mod feeds;
-pub mod footprint;
+pub(super) mod footprint;
 #[cfg(test)]
 mod model;
-mod outline;
 pub(super) mod packed_call;
 pub mod routes;
 pub(super) mod sizes;
@@ -345,7 +343,7 @@ pub fn split(
     batch: Batch,
     wanted: impl Fn(HostId) -> bool,
 ) -> BTreeMap<HostId, Part> {
-    let mut parts: FxHashMap<HostId, Part> = FxHashMap::default();
+    let mut parts: BTreeMap<HostId, Part> = BTreeMap::new();
     // Where a host's sources for some targets are listed. Lone flows to one host share a list.
     let mut listed = FxHashMap::default();
     let mut first = 0u32;
@@ -408,7 +406,7 @@ pub fn split(
     for (host, part) in &mut parts {
         (part.batch, part.stake) = (number, stakes.remove(host).unwrap_or_default());
     }
-    parts.into_iter().collect()
+    parts
 }
 
 fn list_targets(receivers: &[Receiver], load: impl Fn(HostId) -> Option<u64>) -> Arc<Targets> {

@@ -27,12 +27,11 @@ pub(in crate::control) enum Purpose {
         estimate: Option<Estimate>,
         lease_ms: Option<u64>,
         cut: Box<Cut>,
-        stays_open: bool,
     },
     Add,
 }
 
-/// A submission's batch, cut into its members' parts.
+/// A whole coflow, cut into its members' parts.
 #[derive(Clone, Debug)]
 pub struct Cut {
     pub flows: u64,
@@ -44,9 +43,9 @@ pub struct Cut {
 }
 
 impl Cut {
-    pub fn of(batch: Batch, estimate: Option<Estimate>, stays_open: bool) -> Self {
+    pub fn of(batch: Batch, estimate: Option<Estimate>) -> Self {
         let has_late = batch.senders().any(|sender| sender.late);
-        let mut survey = Survey::new((!stays_open).then_some(&batch), estimate);
+        let mut survey = Survey::new(Some(&batch), estimate);
         Self {
             flows: shares::flows(&batch),
             bytes: sizes::bytes(&batch),
@@ -80,36 +79,22 @@ impl Call {
     pub fn is_submission(&self) -> bool {
         match self {
             Self::Packed(packed) => matches!(packed.purpose, Purpose::Submit { .. }),
-            call => matches!(call, Self::Submit { .. } | Self::OpenWith { .. }),
+            call => matches!(call, Self::Submit { .. }),
         }
-    }
-
-    /// For a call that has been packed.
-    pub(in crate::control) fn opens_with_batch(&self) -> bool {
-        matches!(self, Self::Packed(it) if matches!(it.purpose, Purpose::Submit { stays_open: true, .. }))
     }
 
     /// Turns a call that has a batch into a [`Call::Packed`], and leaves any other as it is.
     pub fn packed(self) -> Result<Self, Error> {
-        let submission = |batch, estimate, lease_ms, stays_open| {
-            PackedCall::of(0, batch, |batch| Purpose::Submit {
-                estimate,
-                lease_ms,
-                cut: Box::new(Cut::of(batch, estimate, stays_open)),
-                stays_open,
-            })
-        };
         let packed = match self {
             Self::Submit {
                 whole: Some(batch),
                 estimate,
                 lease_ms,
-            } => submission(batch, estimate, lease_ms, false),
-            Self::OpenWith {
-                first,
+            } => PackedCall::of(0, batch, |batch| Purpose::Submit {
                 estimate,
                 lease_ms,
-            } => submission(first, estimate, lease_ms, true),
+                cut: Box::new(Cut::of(batch, estimate)),
+            }),
             Self::Add { number, batch } => PackedCall::of(number, batch, |_| Purpose::Add),
             Self::Attempt {
                 number,

@@ -11,7 +11,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::control::chain::Chain;
 use crate::control::record::Log;
-use crate::control::shares::columns::{Column, columns};
 use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets, sizes};
 use crate::manifest::{Batch, Group, Source};
 use crate::request::{Code, Error};
@@ -579,34 +578,6 @@ pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
         }
     }
     Ok(())
-}
-
-/// These receivers' entries, as the first `len` entries of the log have them.
-pub fn columns_of(
-    log: &Log,
-    len: u32,
-    wanted: impl Fn(HostId) -> bool,
-) -> Result<Vec<Column>, Error> {
-    let (plans, mut all) = (Plans::of(log, len)?, Vec::new());
-    for position in 0..len {
-        let entry = log.get(position);
-        let Some(number) = entry
-            .batch_number()
-            .filter(|&it| log.dropped_at(it).is_none_or(|at| at >= len))
-        else {
-            continue;
-        };
-        let mut routed = Routed::in_log(log, position, entry.unpack().ok_or_else(undecodable)?);
-        (plans.concerning(number)).try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
-        let mut found = columns(number, &routed.batch, &wanted);
-        for &(group, _, entry, host) in routed.formers.iter().filter(|it| it.1 == RECEIVES) {
-            if let Ok(at) = found.binary_search_by_key(&(group, entry), |it| it.place) {
-                found[at].formers.push(host);
-            }
-        }
-        all.append(&mut found);
-    }
-    Ok(all)
 }
 
 /// Refuses a reroute that no coflow could take.

@@ -11,7 +11,7 @@ impl Steward {
     /// Counts a verdict that is being reached. Returns the microseconds since the admission, which
     /// only a steward that has taken over reads from the wall clock.
     pub(super) fn account_for(
-        &mut self,
+        &self,
         cx: &mut Context,
         verdict: &Verdict,
         bytes: u64,
@@ -23,7 +23,6 @@ impl Steward {
         };
         let decided = cx.stewarded_mut().decided.entry(record.tenant.clone());
         decided.or_default().count(verdict, micros, bytes);
-        self.end_story(cx, verdict, bytes, micros.max(1));
         NonZeroU64::new(micros.max(1))
     }
 

@@ -80,16 +80,12 @@ impl Steward {
         }
         if let Hold::Loan {
             borrowing,
-            is_urgent,
+            is_for_sources,
             until,
         } = &mut held.hold
             && !record.released
         {
-            // A client that reads before it seals would wait for ever for flows that it has not moved.
-            let is_rerouted = || record.sparing.is_some() && !self.term.log.reroutes().is_empty();
-            let is_urgent =
-                *is_urgent || (!record.sealed && (record.has_used_spares() || is_rerouted()));
-            if !decided && record.independent.is_none() && !is_urgent {
+            if !decided && record.independent.is_none() && !*is_for_sources {
                 return (*until <= cx.now()).then_some(Answer::Waiting);
             }
             // Each flow has its own answer, and the others are lent.
@@ -229,8 +225,7 @@ impl Steward {
                 Ok(())
             }
             (Hold::Locate(flow, standing), _) => {
-                let located = self.locate(cx, &record, held.from, *flow, *standing);
-                located.map_err(|it| it.on_spare_if(record.has_used_spares()))
+                self.locate(cx, &record, held.from, *flow, *standing)
             }
             _ => Ok(()),
         };

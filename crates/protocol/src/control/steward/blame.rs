@@ -4,8 +4,8 @@
 //! member stays silent from one write to another, while the steward hears a quorum.
 
 use super::Steward;
+use crate::Nanos;
 use crate::control::context::Context;
-use crate::{HostId, Nanos};
 
 /// The time between the two writes, in units of the link's patience. A live member answers in one.
 const VIGIL_PATIENCES: u64 = 3;
@@ -24,12 +24,6 @@ fn nearly_lost(cx: &Context) -> Nanos {
 }
 
 impl Steward {
-    /// Whether the coflow is undecided, and the host has a part in it.
-    pub fn awaits_member(&self, host: HostId) -> bool {
-        let is_undecided = (self.term.value.as_ref()).is_none_or(|record| record.verdict.is_none());
-        is_undecided && self.crew.as_ref().is_some_and(|crew| crew.has(host))
-    }
-
     /// Runs at each tick of the link while a member is suspect.
     pub fn on_silence(&mut self, cx: &mut Context) {
         self.abandon_transit(cx);

@@ -78,8 +78,8 @@ pub enum Hold {
     /// For the verdict, as long as a wait for it lasts.
     Loan {
         borrowing: Box<Borrowing>,
-        /// It does not wait: a source asks only for flows that are saved, and a plain read has no use for the verdict.
-        is_urgent: bool,
+        /// A source asks only for flows that are saved, and does not wait.
+        is_for_sources: bool,
         until: Nanos,
     },
     /// For its answer to be final, as long as a wait for the verdict lasts.

@@ -3,32 +3,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use super::Steward;
 use crate::control::config::MAX_FLOWS;
 use crate::control::record::Log;
-use crate::control::shares::routes::{Plans, Routed, columns_of};
+use crate::control::shares::routes::{Plans, Routed};
 use crate::control::shares::sizes;
-use crate::{FlowId, HostId, Run, Ticket};
-
-/// Where a log has all its flows.
-pub struct Routes {
-    pub ticket: Ticket,
-    pub log_len: u32,
-    pub receivers: Vec<(Run, HostId)>,
-}
-
-impl Steward {
-    pub fn chosen_routes(&self, seen: u32) -> Option<Routes> {
-        let record =
-            (self.term.chosen.value.as_ref()).filter(|it| it.tip.len > seen && !it.released)?;
-        let columns = columns_of(&self.term.log, record.tip.len, |_| true).ok()?;
-        Some(Routes {
-            ticket: record.ticket,
-            log_len: record.tip.len,
-            receivers: columns.into_iter().map(|it| (it.flows, it.host)).collect(),
-        })
-    }
-}
+use crate::{FlowId, HostId, Run};
 
 #[derive(Default)]
 pub struct Receivers {

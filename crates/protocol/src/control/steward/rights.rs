@@ -18,7 +18,7 @@ impl Steward {
         entry: Entry,
     ) -> Result<Entry, Error> {
         let log = &self.term.log;
-        let is_stored = |at| log.get(at).is_from(&entry);
+        let is_stored = |at| log.get(at).digest == entry.digest;
         if caller.tenant == record.tenant || log.position_like(&entry).is_some_and(is_stored) {
             return Ok(entry);
         }

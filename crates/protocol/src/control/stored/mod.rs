@@ -1,5 +1,5 @@
 //! What a host makes of its records when it starts, in the present format or an earlier one.
-//! `crates/store/README.md` says how they may change.
+//! `docs/storage.md` says how they may change.
 //!
 //! Invariants:
 //!
@@ -18,14 +18,12 @@ mod v1;
 mod v2;
 mod v3;
 mod v4;
-mod vote;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, btree_map};
 
 pub use self::name::Name;
 pub use self::returned::missed_records;
-pub use self::vote::Vote;
 use super::context::Records;
 use super::disk::{self, Found, Key, StoredCharge, StoredLists, StoredSlot, since_ms};
 use super::keeper::{LastPage, StoredTenure, TombstonePage};
@@ -126,7 +124,6 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Epoch(_) => is::<chain::Entry>(value),
         Key::Root => is::<RootCopy>(value),
         Key::Group(_) => is::<StoredTenure>(value),
-        Key::Latest => is::<u64>(value),
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<StoredSlot>(value),
         Key::Final(_) => is::<Final>(value),

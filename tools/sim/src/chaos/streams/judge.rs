@@ -342,8 +342,6 @@ impl Chaos<'_> {
             {
                 Ok(())
             }
-            // Its source is a saved flow, and the refusal of that loan has been judged.
-            _ if self.streams.lacked_room_for(number, error) => Ok(()),
             _ => {
                 let event = Event::TurnedAway {
                     coflow: coflow(number),
@@ -407,9 +405,6 @@ impl Chaos<'_> {
                 stream.attempts[batch as usize].is_refused = true
             }
             (_, Ask::Reroute(_)) if names_leaver => {}
-            // A steward may have taken an entry from that host meanwhile.
-            (Code::Conflict, Ask::Reroute(_))
-                if stream.routes.is_some() && error.message.contains("cannot go back") => {}
             (Code::Released | Code::Expired, _) if stream.phase >= Phase::Releasing => {}
             (Code::NotFound, Ask::Release) if stream.ticket.is_none() => {}
             (Code::BadManifest, Ask::Release)

@@ -44,11 +44,7 @@ impl Chaos<'_> {
         let call = Call::Locate { flow: first };
         let mut locate = Request {
             coflow: stream.id,
-            // As in the daemon. Only spares make it matter, by leaving a source's host too full to borrow.
-            caller: Caller {
-                waits_idly: stream.routes.is_some(),
-                ..Caller::default()
-            },
+            caller: Caller::default(),
             call,
         };
         if world.node(host).is_opening(&request) {
@@ -65,7 +61,6 @@ impl Chaos<'_> {
                     stride,
                 },
             );
-            locate.caller.waits_idly = false;
             world.input(host, Input::Request(id, Box::new(locate)));
         }
     }
@@ -97,13 +92,6 @@ impl Chaos<'_> {
                 }
             },
             Response::Error(error)
-                if stream.routes.is_some()
-                    && error.code == Code::HostLost
-                    && error.host.is_some_and(|it| self.was_let_go(it)) =>
-            {
-                Some(Err(error))
-            }
-            Response::Error(error)
                 if error.retry_after_ms.is_none()
                     && !matches!(error.code, Code::Unavailable | Code::HostLost) =>
             {
@@ -114,15 +102,9 @@ impl Chaos<'_> {
                 let since = *self.streams.cramped.entry(source).or_insert(world.now);
                 let is_over = since + self.limits.host_timeout <= world.now;
                 let bytes = stream.lengths(&stream.attempts[batch]).iter().sum();
-                // A sender joins a copy's ticket to feed it.
-                let unseen = u64::from(
-                    stream
-                        .ticket
-                        .is_some_and(|it| request.ticket.is_copy_of(it)),
-                );
                 let is_true = match error.code {
                     Code::Draining => node.running().is_some_and(|it| it.stats().draining),
-                    _ => self.lacked_room(world, &error, (bytes, unseen), since),
+                    _ => self.lacked_room(world, &error, bytes, since),
                 };
                 if is_over && !is_true {
                     let what = format!("host {host} refused a kept source's loan with {error:?}");
@@ -130,8 +112,6 @@ impl Chaos<'_> {
                     self.recorder
                         .record(world.now, Event::Wrong { coflow, what });
                 }
-                let lasting = is_over.then(|| (number - FIRST_STREAM, error.message.clone()));
-                self.streams.lasting_refusals.extend(lasting);
                 is_over.then(|| Err(Error::new(Code::HostLost, error.message)))
             }
             _ => None,

@@ -18,7 +18,6 @@ use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 use self::keeping::Kind;
 use super::binding::allows_unbound;
 use super::job::spread;
-use super::spares::{Change, Routes};
 use super::{Alarm, Chaos};
 use crate::world::{Input, NEVER, SourceRequest, World, nanos};
 
@@ -116,8 +115,6 @@ struct Stream<'a> {
     formers: BTreeSet<HostId>,
     senders: BTreeSet<HostId>,
     former_receivers: BTreeSet<HostId>,
-    /// If it has spares.
-    routes: Option<Routes>,
     events: Vec<BatchEvent>,
     next: u32,
     verdict: Option<Verdict>,
@@ -139,40 +136,15 @@ pub struct Streams<'a> {
     openings: BTreeMap<RequestId, (HostId, Box<SourceRequest>)>,
     /// By host, boot and token, since when such a source has had no room to borrow.
     cramped: BTreeMap<(HostId, u32, u64), Nanos>,
-    /// By stream, the refusals for which such a source was given up.
-    lasting_refusals: BTreeSet<(usize, String)>,
 }
 
 impl Streams<'_> {
-    fn lacked_room_for(&self, number: usize, error: &Error) -> bool {
-        let mut refusals = self.lasting_refusals.iter().filter(|it| it.0 == number);
-        error.code == Code::HostLost && refusals.any(|it| error.message.ends_with(&it.1))
-    }
-
     pub fn have_ended(&self) -> bool {
         self.all.iter().all(|it| it.phase == Phase::Gone)
     }
 
-    pub fn len(&self) -> usize {
-        self.all.len()
-    }
-
-    pub fn give_spares(&mut self, mut draw: impl FnMut() -> Option<Routes>) {
-        self.all.iter_mut().for_each(|it| it.routes = draw());
-    }
-
-    pub fn routes_of(&mut self, number: usize) -> Option<(&mut Routes, CoflowId, Option<Ticket>)> {
-        let stream = &mut self.all[number];
-        Some((stream.routes.as_mut()?, stream.id, stream.ticket))
-    }
-
     pub fn ids(&self) -> impl Iterator<Item = CoflowId> {
         self.all.iter().map(|it| it.id)
-    }
-
-    pub fn released_ids(&self) -> impl Iterator<Item = CoflowId> {
-        let is_released = |it: &&Stream| it.phase == Phase::Gone && it.ticket.is_some();
-        self.all.iter().filter(is_released).map(|it| it.id)
     }
 
     pub fn stuck(&self) -> impl Iterator<Item = Event> {
@@ -212,9 +184,8 @@ impl Streams<'_> {
 
     /// The unreleased streams that name the host, each with the most bytes that it could be charged there.
     pub fn parts_of(&self, host: HostId) -> impl Iterator<Item = (Option<Ticket>, u64)> {
-        let receives = move |it: &Stream| {
-            it.receivers.contains(&host) || it.formers.contains(&host) || it.has_spare(host)
-        };
+        let receives =
+            move |it: &Stream| it.receivers.contains(&host) || it.formers.contains(&host);
         let live = self
             .all
             .iter()
@@ -223,7 +194,6 @@ impl Streams<'_> {
             .map(move |stream| {
                 let bytes = |attempt: &Attempt| {
                     let is_here = |index: usize| match attempt.kind {
-                        _ if stream.has_spare(host) => true,
                         Kind::Keeping => attempt.sender == host || !stream.formers.is_empty(),
                         _ => [attempt.receivers[index], stream.receivers[index]].contains(&host),
                     };
@@ -248,11 +218,6 @@ impl Streams<'_> {
 }
 
 impl Stream<'_> {
-    /// Whether it has spares, and the host receives any of its flows.
-    fn has_spare(&self, host: HostId) -> bool {
-        (self.routes.iter()).any(|it| it.receivers.values().any(|&it| it == host))
-    }
-
     fn batches(&self, wanted: impl Fn(&Attempt) -> bool) -> impl Iterator<Item = u32> {
         (0..)
             .zip(&self.attempts)
@@ -286,7 +251,6 @@ impl<'a> Chaos<'a> {
                 formers: BTreeSet::new(),
                 senders: BTreeSet::new(),
                 former_receivers: BTreeSet::new(),
-                routes: None,
                 events: Vec::new(),
                 next: 0,
                 verdict: None,
@@ -296,17 +260,6 @@ impl<'a> Chaos<'a> {
                 hints: BTreeMap::new(),
             });
             self.later(world, start, Alarm::Stream(Task::Step(number)));
-        }
-    }
-
-    pub(super) fn note_routes_of_stream(&mut self, number: usize, changes: Vec<Change>) {
-        for (_, former, to) in changes {
-            let stream = &mut self.streams.all[number];
-            stream.formers.extend(former);
-            stream.former_receivers.extend(former);
-            let senders = stream.senders.iter().copied().chain(former);
-            let pairs = Vec::from_iter(senders.map(|from| (from, to)));
-            self.allow_cuts(FIRST_STREAM + number, pairs.into_iter());
         }
     }
 
@@ -367,7 +320,6 @@ impl<'a> Chaos<'a> {
             coflow: stream.id,
             caller: Caller {
                 is_independent: true,
-                spares: stream.routes.as_ref().map(|it| it.spares.clone()),
                 allows_unbound: ask.allows_unbound(),
                 ..Caller::default()
             },

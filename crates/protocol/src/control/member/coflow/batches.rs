@@ -31,7 +31,6 @@ pub struct Batches {
     pub has_dropped: bool,
     /// See [`Fates::owed`].
     pub owed: BTreeSet<u32>,
-    arrivals: u32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -57,8 +56,6 @@ enum Told {
 #[derive(Default)]
 struct Batch {
     state: State,
-    /// Its place among the batches that this host has a part in, which come in the log's order.
-    arrival: Option<u32>,
     receives: Vec<Receives>,
     /// How many of those flows are not saved here.
     lacking: u32,
@@ -116,18 +113,6 @@ impl Batches {
             .is_some_and(|it| it.state == State::Dropped)
     }
 
-    pub fn arrival_of(&self, number: u32) -> u32 {
-        (self.all.get(&number).and_then(|it| it.arrival)).unwrap_or(u32::MAX)
-    }
-
-    pub fn lacking_in(&self, number: u32) -> u32 {
-        self.all.get(&number).map_or(0, |it| it.lacking)
-    }
-
-    pub fn offered_bytes(&self, number: u32) -> u64 {
-        self.all.get(&number).map_or(0, |it| it.offered_bytes)
-    }
-
     /// Whether it has been a receiver of a saved batch that an heir lacks.
     pub fn is_owing(&self) -> bool {
         (self.owed.iter()).any(|number| self.all.get(number).is_some_and(|it| it.is_former))
@@ -148,9 +133,7 @@ impl Batches {
 
     /// The part adds and frees so much [memory](Part::footprint).
     pub fn take_on(&mut self, part: &Part, (added, freed): (u64, u64)) {
-        self.arrivals += 1;
-        let (arrival, batch) = (self.arrivals, self.edit(part.batch));
-        batch.arrival.get_or_insert(arrival);
+        let batch = self.edit(part.batch);
         batch.receives.extend(&part.receives);
         batch.lacking += part.flows_in() as u32;
         batch.flows += part.flows_in() + part.flows_out();
@@ -159,9 +142,6 @@ impl Batches {
         if let Some(change) = &part.change {
             batch.is_heir |= !part.receives.is_empty();
             batch.is_former |= !change.leaving.is_empty();
-            // If what is left must be refused too, that is found again.
-            let is_freed = batch.state == State::Moving && !change.leaving.is_empty();
-            batch.fault.take_if(|it| is_freed && it.refuser().is_some());
             batch.flows -= change.flows_in() + change.flows_out;
             let left = BTreeSet::from_iter(change.leaving.iter().map(|it| it.0.first));
             let resized = BTreeSet::from_iter(&change.resized);
@@ -268,17 +248,6 @@ impl Batches {
 impl Member {
     pub fn is_saved_batch(&self, number: u32) -> bool {
         self.batches.as_ref().is_some_and(|it| it.is_saved(number))
-    }
-
-    pub(super) fn is_moving_batch(&self, number: u32) -> bool {
-        let batch = self.batches.as_ref().and_then(|it| it.all.get(&number));
-        !self.is_decided() && batch.is_some_and(|it| it.state == State::Moving)
-    }
-
-    /// Whether it would take room for a batch that has no fate.
-    pub(super) fn awaits_flows_of(&self, number: u32) -> bool {
-        let batch = self.batches.as_ref().and_then(|it| it.all.get(&number));
-        self.is_moving_batch(number) && batch.is_some_and(|it| it.lacking > 0 && it.fault.is_none())
     }
 
     pub fn is_independent_and_open(&self) -> bool {
@@ -478,10 +447,6 @@ impl Member {
             None => (Told::Nothing, BatchWord::TakenBack),
         };
         (std::mem::replace(&mut batch.told, told) != told).then_some(word)
-    }
-
-    pub(super) fn has_whole_batch(&self, number: u32) -> bool {
-        self.whole(number).is_some()
     }
 
     /// The batch, if this host has all its flows and doubts none.

@@ -131,7 +131,7 @@ impl Member {
         match question {
             Question::Report => (self.polled, self.report_at) = (true, Some(cx.now())),
             Question::Check => self.check(cx, all, net),
-            Question::Supply | Question::Sample => {}
+            Question::Supply => {}
         }
     }
 }

@@ -48,8 +48,7 @@ impl Member {
                 cx.output(Output::DiscardFlow(key.with_copy(unfinished)));
             }
         }
-        let guide = wrong_host(flow, to).on_spare_if(self.room.wait.is_some());
-        all.readers.refuse(cx, key, &guide);
+        all.readers.refuse(cx, key, &wrong_host(flow, to));
     }
 
     /// Acts on the verdict, if there is one. [`Member::settle`] must follow.

@@ -19,13 +19,11 @@ mod report;
 mod reroute;
 mod restored;
 mod room;
-mod samples;
 mod saved_terms;
 mod shelf;
 mod sizes;
 mod terms;
 mod undigested;
-mod waiting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,7 +40,6 @@ use self::readings::Read;
 use self::reroute::Rerouted;
 pub use self::restored::Completion;
 use self::restored::Remembrance;
-use self::samples::Samples;
 use self::saved_terms::MissingTerms;
 use self::terms::Terms;
 use super::content::Content;
@@ -134,7 +131,6 @@ pub struct Member {
     report_at: Option<Nanos>,
     /// A client wants the next report, so it is worth looking at every flow for a holdup.
     pub polled: bool,
-    samples: Option<Box<Samples>>,
     fetch_at: Option<Nanos>,
     /// It has asked for flows again, and does not have them all yet.
     fetching: bool,
@@ -201,7 +197,6 @@ impl Member {
             told_doubt: false,
             report_at: None,
             polled: false,
-            samples: None,
             fetch_at: None,
             fetching: false,
             is_stranded: false,
@@ -277,9 +272,6 @@ impl Member {
 
     /// The same. With `has_reserved`, it lacks room only for bytes that were not declared.
     fn lack_room(&mut self, cx: &Context, all: &Resources, error: Error, has_reserved: bool) {
-        if self.begin_to_wait(cx) {
-            return;
-        }
         let (doubt, reserves) = (self.doubt(cx), has_reserved.then_some(&self.room.reserves));
         let fits_alone = |bytes| all.ledger.check_size(cx, Some(&self.tenant), bytes).is_ok();
         match &mut self.batches {
@@ -343,7 +335,6 @@ impl Member {
             self.report_at = Some(cx.now());
         }
         self.forget_borrowers(cx);
-        self.seek_if_due(cx);
         self.retry_if_due(cx, all);
         self.repair_batches(cx, all, net);
         self.ask_for_terms(cx);
@@ -357,7 +348,6 @@ impl Member {
             self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
             net.ask(self.ticket, Question::Check);
         }
-        self.ask_for_sample(cx.now(), net);
         let rejoin = self.tie.ask_at().is_some_and(|at| at <= cx.now());
         if rejoin {
             self.tie
@@ -380,9 +370,7 @@ impl Member {
             self.proofs_deadline(),
             self.missing_terms.as_ref().map(|it| it.deadline()),
             self.review_deadline(),
-            self.search_deadline(),
             self.room.deadline(),
-            self.samples.as_ref().and_then(|it| it.deadline()),
             self.tie.ask_at(),
             check_at,
         ];

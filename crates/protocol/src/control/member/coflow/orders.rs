@@ -41,7 +41,6 @@ impl Member {
         if fresh {
             let lease = Lease::new(cx, &brief);
             self.tenant = all.ledger.name(&brief.tenant);
-            (all.tenants.entry(brief.profile.tenant)).or_insert_with(|| self.tenant.clone());
             self.batches = brief.fates.is_some().then(Box::default);
             self.sources.are_independent = brief.fates.is_some();
             self.sources.rank = cx.first_rank(&brief.profile);
@@ -50,9 +49,6 @@ impl Member {
             self.keep_room(all, net);
             self.label = brief.label.into();
             self.lease = lease;
-        }
-        if let Some(leaves_margin) = brief.awaits_room {
-            self.room.wait.get_or_insert_default().leaves_margin = leaves_margin;
         }
         self.lease.keeps_flows = brief.kept;
         self.lease.is_undecided = brief.is_undecided == Some(true);
@@ -114,8 +110,7 @@ impl Member {
             } else {
                 self.takes_no_more(cx)
             };
-        let sends = undecided && !has_gone_back;
-        self.take_on(cx, all, net, share, sends.then_some(again));
+        self.take_on(cx, all, net, share, undecided.then_some(again));
         if has_gone_back {
             self.hold_verdicts_flows(cx, all, net);
         }
@@ -192,9 +187,7 @@ impl Member {
                 let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
                 let admitted = match self.takes_no_more(cx) {
                     true => Err(draining(cx)),
-                    false => all
-                        .ledger
-                        .admit(cx, &self.tenant, Some(had), self.refusable(demand)),
+                    false => all.ledger.admit(cx, &self.tenant, Some(had), demand),
                 };
                 match admitted {
                     Ok(()) => {
@@ -288,7 +281,7 @@ impl Member {
             if self.has(&part) {
                 continue;
             }
-            self.reserve(cx, all, net, &part);
+            self.reserve(all, net, &part);
             if let Some(batches) = &mut self.batches {
                 batches.take_on(&part, part.footprint(self.room.charge.weights));
             }

@@ -1,6 +1,6 @@
 //! Acts on what a reroute changes: gives up flows, aims sources at other hosts, and bars former senders.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
@@ -21,9 +21,8 @@ use crate::{FlowId, HostId, Stamp};
 pub struct Rerouted {
     /// The position in the log just past the last.
     upto: u32,
-    /// The batches that they changed, each with the position of its last change. It has had its first parts of those,
-    /// though it may have no flow left. A record that has gone back may bring earlier changes of other batches.
-    batches: BTreeMap<u32, u32>,
+    /// The batches that they changed. It has had its first parts of those, though it may have no flow left.
+    batches: BTreeSet<u32>,
     gave_up: bool,
     /// See [`Member::former_bytes`] and [`Member::is_revived`].
     pub former_bytes: u64,
@@ -57,13 +56,11 @@ impl Member {
         let has_failed = self.failure().is_some();
         if (self.batches.as_ref()).is_some_and(|it| has_failed || it.is_dropped(batch)) {
             return true;
-        }
-        let changed_at = (self.rerouted.as_ref()).and_then(|it| it.batches.get(&batch));
-        if let Some(change) = &part.change {
-            return Some(&change.position) <= changed_at;
+        } else if let Some(change) = &part.change {
+            return change.position < self.routed();
         }
         let known = |index| self.incoming.contains_key(&FlowId { batch, index });
-        changed_at.is_some()
+        (self.rerouted.as_ref()).is_some_and(|rerouted| rerouted.batches.contains(&batch))
             // A copy's lot may have gained flows of the batch since.
             || (part.incoming().next().is_some_and(known) && (self.derived_from.is_none() || part.incoming().all(known)))
             || self.sources.has(part)
@@ -83,16 +80,8 @@ impl Member {
         if shares::routed(&share.parts) <= self.routed() {
             return None;
         }
-        // A batch that it has refused may come with the reroute that takes it away.
-        let adds_flows = |parts: &[Part]| {
-            let new = || parts.iter().filter(|part| !self.has(part));
-            let gained = new().map(Part::flows_in).sum::<u64>();
-            let leaving = new().flat_map(|it| &it.change).map(|it| it.flows_in());
-            let is_whole = parts.iter().all(|part| !self.has(part));
-            gained > if is_whole { leaving.sum() } else { 0 }
-        };
-        let mut batches = share.parts.chunk_by(|a, b| a.batch == b.batch);
-        if self.takes_no_more(cx) && batches.any(adds_flows) {
+        let adds_flows = |part: &Part| !part.receives.is_empty() && !self.has(part);
+        if self.takes_no_more(cx) && share.parts.iter().any(adds_flows) {
             return Some(draining(cx));
         }
         // The steward has dropped its fault, which the reroute may explain. If not, it is found again.
@@ -111,7 +100,7 @@ impl Member {
         }
         charge.source_bytes = charge.source_bytes.max(had.source_bytes);
         all.ledger
-            .admit(cx, &self.tenant, Some(had), self.refusable(demand))
+            .admit(cx, &self.tenant, Some(had), demand)
             .err()
             .filter(|_| demand.charge != had)
     }
@@ -126,7 +115,7 @@ impl Member {
         send: bool,
     ) {
         let rerouted = self.rerouted.get_or_insert_default();
-        rerouted.batches.insert(batch, change.position);
+        rerouted.batches.insert(batch);
         rerouted.gave_up |= !change.leaving.is_empty();
         let flow = |index| FlowId { batch, index };
         for &(run, to) in &change.leaving {
@@ -149,19 +138,9 @@ impl Member {
                 self.copies.take_claim(flow(index));
             }
         }
-        if self.is_short() && !change.leaving.is_empty() {
-            self.room.retry_at = Some(cx.now());
-        }
         for &first in &change.closing {
             self.sources.remove(cx, (net, &mut all.tokens), flow(first));
             self.source_faults.edit(|all| all.remove(&flow(first)));
-        }
-        // A source's fault may have passed for the refusal of the flows that have left.
-        let fault = self.source_faults.range(FlowId::all_of(batch)).next();
-        if let Some((batches, (_, fault))) = self.batches.as_mut().zip(fault)
-            && !change.leaving.is_empty()
-        {
-            batches.fail(batch, fault.clone());
         }
         for retarget in &change.retargets {
             let flows = self.sources.retarget(net, batch, retarget);

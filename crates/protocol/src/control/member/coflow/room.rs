@@ -35,14 +35,10 @@ impl Member {
     }
 
     /// Charges for a part that this host takes on.
-    pub(super) fn reserve(&mut self, cx: &Context, all: &mut Resources, net: &Port, part: &Part) {
+    pub(super) fn reserve(&mut self, all: &mut Resources, net: &Port, part: &Part) {
         let mut charge = self.demand(net, std::slice::from_ref(part)).charge;
-        match self.failure().map(drop) {
-            Some(()) => (charge.declared, charge.unsaved) = (self.room.charge.declared, 0),
-            None if self.reserve_later(cx, all, part, charge) => {
-                let had = self.room.charge;
-                (charge.declared, charge.allowed) = (had.declared, had.allowed);
-            }
+        match self.failure() {
+            Some(_) => (charge.declared, charge.unsaved) = (self.room.charge.declared, 0),
             None => self.room.reserves.take_on(part),
         }
         self.set_charge(all, charge);
@@ -59,9 +55,7 @@ impl Member {
     ) -> Option<Error> {
         let had = self.room.charge.bytes();
         let needs = self.demand(net, &share.parts).charge.bytes();
-        // Each part of a coflow that awaits room asks for its own.
-        self.room.in_doubt |= self.room.wait.is_some() && needs > had && !all.unowned.is_empty();
-        if self.room.wait.is_some() || needs <= had.max(restored.map_or(0, Charge::bytes)) {
+        if needs <= had.max(restored.map_or(0, Charge::bytes)) {
             return None;
         }
         self.room.in_doubt = true;
@@ -88,9 +82,6 @@ impl Member {
             self.room.reserves.note(offered, known);
             if let Some(batches) = &mut self.batches {
                 batches.note_offer(offered);
-                if let Some(wait) = &mut self.room.wait {
-                    wait.line.note_offer(offered.flow.batch, offered.bytes);
-                }
             }
             if self.is_complete() {
                 (self.room.waiting).edit(|all| match u64::try_from(offered.bytes) {
@@ -126,9 +117,7 @@ impl Member {
         }
         self.note_offers(net);
         let (flows, offered) = net.offered(self.ticket);
-        self.review_wait(cx, all, net);
-        self.serve_line(cx, all, net);
-        let (retry_at, doomed) = (self.room.retry_at, self.is_doomed() || self.is_short());
+        let doomed = self.is_doomed();
         if self.is_complete() {
             self.room.reserves.give_up();
             self.room.was_whole |= self.saved > 0 && !self.lacks_flows() && !self.is_loan();
@@ -180,12 +169,11 @@ impl Member {
 
         let unwritable = all.ledger.writable() == 0 && offered > charge.written;
         if doomed || !(wants_more || unwritable) {
-            self.room.retry_at =
-                retry_at.filter(|_| self.room.wait.as_ref().is_some_and(|it| it.has_told));
+            self.room.retry_at = None;
             self.room.waiting.clear();
         } else if let Err(error) = self.find_room(cx, all, uncovered) {
             // Flows that the transport has yet to drop still count as offered.
-            let is_thinned = self.thin_loan(cx, all, net);
+            let is_thinned = self.thin_loan(cx, net);
             let some_fit = self.keep_those_that_fit(cx, all, net);
             let may_pass =
                 is_thinned || some_fit || error.retry_after_ms.is_some() || net.reopens();
@@ -198,10 +186,7 @@ impl Member {
             }
             match cx.now() < self.room.clear_at {
                 true => self.room.retry_at = Some(self.room.clear_at),
-                false => {
-                    let is_unsure = net.reopens() || all.awaits_shares(cx);
-                    self.wait_for_room(cx, all, error, (may_pass, is_unsure))
-                }
+                false => self.wait_for_room(cx, all, error, may_pass),
             }
         }
         self.store_promise(cx);
@@ -211,13 +196,12 @@ impl Member {
         if self.room.in_doubt && !self.is_doomed() {
             (self.room.waiting_since, self.room.retry_at) = (cx.now(), Some(cx.now() + RETRY));
         }
-        self.follow_wait(cx);
-        let allowance = match all.ledger.writable() == 0 || self.room.in_doubt || self.is_short() {
+        let allowance = match all.ledger.writable() == 0 || self.room.in_doubt {
             true => 0,
             // No batch may take another's reserved room, so each flow asks as it is offered.
             false if self.is_independent_and_open() => (offered - uncovered)
                 .saturating_add(self.room.charge.allowed)
-                .min(self.room.charge.bytes().saturating_add(self.room.deferred)),
+                .min(self.room.charge.bytes()),
             false => self.room.charge.bytes(),
         };
         net.allow(self.ticket, allowance);
@@ -243,16 +227,17 @@ impl Member {
         };
         let (mut taken, mut fitting) = (0, 0);
         for &(is_unwanted, length, _) in &order {
-            let needed = self.room_needed_for(fitting + 1, length.saturating_add(taken));
-            let fits = taken < room && needed <= room && is_allowed(needed);
+            let fits = taken < room && length <= room - taken && is_allowed(taken + length);
             if is_unwanted != order[0].0 || !fits {
                 break;
             }
             (taken, fitting) = (taken + length, fitting + 1);
         }
         // A loan's flows that have their room get no credit either while any waits.
+        let has_stalled = self.room.retry_at.is_some()
+            && self.room.waiting_since + cx.link().patience() <= cx.now();
         let holds_up_others =
-            self.is_loan() && !net.reopens() && self.room.charge.allowed > self.room.saved;
+            self.is_loan() && has_stalled && self.room.charge.allowed > self.room.saved;
         if fitting == 0 && (order.is_empty() || !holds_up_others) {
             return false;
         }
@@ -282,15 +267,12 @@ impl Member {
         let tenant = self.limiting_tenant();
         // Its flows are also of use one at a time.
         let least = self.room.waiting.values().copied().min();
-        let whole = if self.is_loan() { 0 } else { self.room.offered };
-        all.ledger.check_size(cx, tenant, least.unwrap_or(whole))?;
-        if let Some(least) = least.filter(|_| self.is_loan() && self.room.charge.allowed == 0) {
-            // Its reader is told only if not even one fits, and should then hear of that one.
-            (all.ledger).check_room(cx, tenant, (least.min(more), 0), Some(self.ticket))?;
-        }
-        let needed = self.room_needed_for(self.room.waiting.len(), more);
-        (all.ledger).check_room(cx, tenant, (needed, 0), Some(self.ticket))?;
-        if all.awaits_shares(cx) {
+        all.ledger
+            .check_size(cx, tenant, least.unwrap_or(self.room.offered))?;
+        all.ledger
+            .check_room(cx, tenant, (more, 0), Some(self.ticket))?;
+        if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
+            // The last reservations may not have been synced, and come back with their shares.
             return Err(all.ledger.no_space(cx, more));
         }
         self.set_charge(all, charge);
@@ -306,15 +288,13 @@ impl Member {
         cx: &mut Context,
         all: &mut Resources,
         error: Error,
-        (may_pass, is_unsure): (bool, bool),
+        may_pass: bool,
     ) {
         // Another host may have room for a copy that a verdict waits for.
         let longest = match self.derived_from.is_some() && !self.is_decided() {
             // Its source keeps the room of its other flows meanwhile, and will try again in its turn.
             _ if self.loan.as_ref().is_some_and(|it| it.is_for_sources) => SECOND,
             true => 2 * cx.link().patience(),
-            // Its steward is to hear of it as soon as the lack is sure.
-            false if self.room.wait.is_some() && !self.is_decided() && !is_unsure => 0,
             false => LONGEST_WAIT,
         };
         let in_time = cx.now() < self.room.waiting_since + longest;
@@ -344,8 +324,7 @@ impl Member {
         self.recharge(cx, all, net);
         let (needed, free) = (self.room.charge.reserved(), all.ledger.writable());
         let hopeless = free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT);
-        // To wait does no harm.
-        let grace = || cx.now() + SHORTFALL_GRACE * u64::from(self.room.wait.is_none());
+        let grace = || cx.now() + SHORTFALL_GRACE;
         self.room.give_up_at = (hopeless && self.lacks_flows() && !self.is_decided())
             .then(|| self.room.give_up_at.unwrap_or_else(grace));
         let is_due = |at: &mut Nanos| *at <= cx.now() || all.ledger.disk.fault.is_some();

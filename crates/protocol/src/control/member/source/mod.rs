@@ -309,16 +309,6 @@ impl Source {
         lengths.copied().fold(0, u64::saturating_add)
     }
 
-    /// Adds its flows, if it is open, to the bytes that go to other hosts and to `own`.
-    pub fn add_lengths(&self, own: HostId, mut sums: [u64; 2]) -> [u64; 2] {
-        let lengths = self.opening.iter().flat_map(|it| &it.info.lengths);
-        for (&length, &to) in lengths.zip(&self.targets.hosts) {
-            let sum = &mut sums[usize::from(to == own)];
-            *sum = sum.saturating_add(length);
-        }
-        sums
-    }
-
     pub fn is_wanted(&self) -> bool {
         self.left > 0
     }

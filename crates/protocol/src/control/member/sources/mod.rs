@@ -67,8 +67,6 @@ struct Own {
     intake: Intake,
     flows: u32,
     opened: u32,
-    /// Of the flows that it has opened since its host started: how many, and their bytes to other hosts and to its own.
-    measured: (u32, [u64; 2]),
     /// How many have flows to send, and how many the driver is opening for a second time.
     busy: u32,
     reopening: u32,
@@ -233,12 +231,6 @@ impl Sources {
 
     pub fn is_vouched_for(&self) -> bool {
         self.opened() == self.own.flows
-    }
-
-    /// The bytes of its opened flows to other hosts and to its own, unless it has not seen them all.
-    pub fn measured(&self) -> Option<[u64; 2]> {
-        let (flows, bytes) = self.own.measured;
-        (flows == self.own.opened).then_some(bytes)
     }
 
     fn has_opened_all(&self) -> bool {

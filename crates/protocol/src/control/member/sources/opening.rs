@@ -146,7 +146,6 @@ impl Sources {
     ) -> Result<(), Error> {
         let (phase, source) = (self.phase_of(first), &self.own.sources[&first]);
         let (before, parts, is_free) = (source.before, source.parts(), source.content().is_none());
-        let is_new = source.fingerprint.is_none();
         if let Ok(info) = result.as_ref()
             && phase == Phase::Undecided
         {
@@ -193,11 +192,6 @@ impl Sources {
         self.own.checking.edit(|all| all.remove(&(before, first)));
         self.own.absent.edit(|all| all.remove(&first));
         accepted.inspect_err(|_| self.forgo_sum(first))?;
-        if is_new {
-            let (flows, bytes) = self.own.measured;
-            let bytes = self.own.sources[&first].add_lengths(cx.host(), bytes);
-            self.own.measured = (flows + parts as u32, bytes);
-        }
         self.note_if_late(first);
         self.pursue_sum(cx, (net, tokens), first);
         if is_fragile {

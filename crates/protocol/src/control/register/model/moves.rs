@@ -30,10 +30,6 @@ struct Rules {
     forgetful: u8,
     backups: bool,
     restarts: u32,
-    /// Once a value is chosen, the steward ends and all old voters restart, the forgetful ones with their first disks. Only then do movers start.
-    power_cut: bool,
-    /// Each mover counts all old voters but these, as bits. They are only silent to it, and go on voting.
-    excused: [u8; 2],
     /// Any voter's slot may reach any host, as a late piece of a recall, a seal or a copy.
     strays: bool,
     without: Option<Safeguard>,
@@ -192,13 +188,6 @@ impl Rules {
         [self.old, self.new][generation as usize]
     }
 
-    fn counted(self, mover: usize) -> Keepers {
-        Keepers {
-            hosts: keepers(self.old & !self.excused[mover]).hosts,
-            ..keepers(self.old)
-        }
-    }
-
     fn start(self) -> State {
         let node = |k: u32| Node {
             disk: Disk {
@@ -209,7 +198,7 @@ impl Rules {
             ..Node::default()
         };
         let mover = |m| Mover {
-            census: Census::new(ballot(m), self.counted(m)),
+            census: Census::new(ballot(m), keepers(self.old)),
             copy: Contents::default(),
             is_settled: false,
             holders: [None; 8],
@@ -322,7 +311,7 @@ impl Rules {
     }
 
     /// Ends a mover's count, if it can.
-    fn settle(self, m: usize, mover: &mut Mover) {
+    fn settle(self, mover: &mut Mover) {
         if mover.census.next.is_prepared()
             && let Some(found) = mover.census.next.take_latest()
         {
@@ -342,7 +331,7 @@ impl Rules {
         }
         // Promises no longer matter.
         let doubts = mover.census.next.doubts.clone();
-        mover.census = Census::new(mover.census.next.ballot, self.counted(m));
+        mover.census = Census::new(mover.census.next.ballot, keepers(self.old));
         if self.movers > 1 {
             mover.census.next.doubts = doubts;
         }
@@ -440,21 +429,6 @@ impl Rules {
         };
     }
 
-    fn cut_power(self, state: &mut State) {
-        state.steward = Proposer::new(ballot(0), keepers(self.old));
-        for k in hosts(self.old) {
-            let disk = &state.nodes[k].disk;
-            let disk = match self.forgetful >> k & 1 {
-                0 => disk.clone(),
-                _ => Disk {
-                    is_stocked: true,
-                    ..Disk::default()
-                },
-            };
-            self.restart(state, k, disk);
-        }
-    }
-
     fn host_steps(self, state: &State, k: usize, step: &mut Steps<State>) {
         let node = &state.nodes[k];
         let restarts: u32 = state.nodes.iter().map(|node| node.boot).sum();
@@ -474,7 +448,7 @@ impl Rules {
             if other.generation != node.disk.generation {
                 continue;
             }
-            if is_voter && node.recall.lacks_answer(peer as HostId) && !self.power_cut {
+            if is_voter && node.recall.lacks_answer(peer as HostId) {
                 step(&|next| self.recall(next, k, peer));
             }
             if self.strays && !node.disk.has_copy && other.generation == 0 && self.new >> k & 1 == 1
@@ -515,7 +489,7 @@ impl Rules {
         // A lone mover's seal that goes unanswered only silences a voter, as a lost request does.
         let has_rival = self.movers > 1;
         let is_counting = !mover.is_settled && mover.proposal.is_none();
-        for k in hosts(self.old & !self.excused[m]) {
+        for k in hosts(self.old) {
             if is_counting {
                 step(&|next| self.seal(next, m, k, Request::New));
             }
@@ -531,7 +505,7 @@ impl Rules {
                 step(&|next| self.install(next, m, k));
             }
         } else if is_counting && mover.census.next.is_prepared() {
-            step(&|next| self.settle(m, &mut next.movers[m]));
+            step(&|next| self.settle(&mut next.movers[m]));
         }
         let may_write = match (mover.census.next.last_write(), mover.proposal) {
             (0, None) => mover.holders.iter().flatten().count() >= keepers(self.new).quorum(),
@@ -553,16 +527,11 @@ impl Rules {
         for k in 0..state.nodes.len() {
             self.host_steps(state, k, step);
         }
-        let awaits_cut = self.power_cut && state.nodes[0].boot == 0;
-        if awaits_cut && state.chosen > 0 {
-            step(&|next| self.cut_power(next));
-        }
-        for m in (0..self.movers).filter(|_| !awaits_cut) {
+        for m in 0..self.movers {
             self.mover_steps(state, m, step);
         }
         let has_moved = |node: &Node| node.disk.next != Slot::default() || node.disk.generation > 0;
-        let is_cut = self.power_cut && !awaits_cut;
-        if is_cut || (self.in_turn && state.nodes.iter().any(has_moved)) {
+        if self.in_turn && state.nodes.iter().any(has_moved) {
             return;
         }
         match state.steward.last_write() {
@@ -757,29 +726,6 @@ fn two_movers_choose_one_successor() {
     assert!(rules(0b111, 0b1000).with(|r| r.movers = 2).holds());
 }
 
-/// After a power cut, a mover goes on without the last of six voters. `forgetful` are others.
-fn excusing(forgetful: u8) -> Rules {
-    (rules(0b111111, 0b1000000).admitting())
-        .with(|r| (r.power_cut, r.excused, r.forgetful) = (true, [0b100000, 0], forgetful))
-}
-
-#[test]
-fn an_excused_voter_counts_as_one_that_forgets() {
-    assert!(excusing(0b11).holds());
-    assert!(!excusing(0b111).holds());
-}
-
-#[test]
-fn random_walks_in_which_each_mover_excuses_another_voter_meet_no_violation() {
-    assert!(excusing_freely().holds_in_walks(100));
-}
-
-fn excusing_freely() -> Rules {
-    large()[2]
-        .forgetting(0b110)
-        .with(|r| r.excused = [0b100000, 0b10000])
-}
-
 #[test]
 fn random_walks_of_larger_groups_meet_no_violation() {
     for rules in large() {
@@ -806,7 +752,7 @@ fn large() -> [Rules; 4] {
 #[test]
 #[ignore = "takes minutes"]
 fn many_random_walks_meet_none() {
-    for rules in large().into_iter().chain([excusing_freely()]) {
+    for rules in large() {
         assert!(rules.holds_in_walks(100_000));
     }
 }

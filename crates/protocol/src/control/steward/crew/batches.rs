@@ -42,7 +42,6 @@ pub struct Batches {
     /// The saved batches whose receivers have been rerouted since.
     pub(super) moved: BTreeMap<u32, Succession>,
     pub(super) reach: Reach,
-    has_spares: bool,
 }
 
 #[derive(Default)]
@@ -73,18 +72,6 @@ pub enum Ruling {
 }
 
 impl Batches {
-    pub(super) fn new(has_spares: bool) -> Box<Self> {
-        Box::new(Self {
-            has_spares,
-            ..Self::default()
-        })
-    }
-
-    /// Those of the batches that have yet to be dropped for them.
-    pub(super) fn faults(&self) -> impl Iterator<Item = &Error> {
-        (self.due.iter()).filter_map(|it| self.pending.get(it)?.fault.as_ref())
-    }
-
     /// Takes a batch that is new, or that a reroute may have changed.
     pub(super) fn track(&mut self, number: u32, batch: &Batch, since: Nanos) {
         self.note_shape(number, batch);
@@ -136,10 +123,6 @@ impl Batches {
     pub(super) fn forget_words_of(&mut self, host: HostId) {
         for tally in self.pending.values_mut() {
             tally.take_back(host);
-            if self.has_spares {
-                // A reroute may have taken what it refused.
-                tally.fault.take_if(|it| it.refuser() == Some(host));
-            }
         }
         self.losses.retain(|it, _| it.1 != host);
         self.refusals.remove(&host);
@@ -364,16 +347,10 @@ impl Crew {
             let is_news = log.keeps(number) && log.lost_at(number).is_none();
             return is_news.then(|| Ruling::Lose(cause.clone()));
         }
-        if let Some(cause) = batches.pending.get(&number)?.fault.clone() {
-            let may_pass = self.may_mend(&cause);
-            self.batches
-                .as_mut()?
-                .due
-                .extend(may_pass.then_some(number));
-            return (!may_pass).then_some(Ruling::Fail(cause));
-        }
         let tally = batches.pending.get_mut(&number)?;
-        if let Some(cause) = tally.whole.keys().find_map(|&host| removal_of(cx, host)) {
+        if let Some(cause) = &tally.fault {
+            return Some(Ruling::Fail(cause.clone()));
+        } else if let Some(cause) = tally.whole.keys().find_map(|&host| removal_of(cx, host)) {
             return Some(Ruling::Fail(cause));
         } else if !tally.awaited.is_empty() {
             return None;

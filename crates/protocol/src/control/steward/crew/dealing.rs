@@ -100,8 +100,8 @@ impl Crew {
         );
     }
 
-    /// Gathers the crew of a draft that has a batch, and shares that out.
-    pub fn for_draft(
+    /// Gathers the crew of a whole coflow's draft, and shares that out.
+    pub fn for_whole(
         cx: &mut Context,
         id: CoflowId,
         ballot: Ballot,
@@ -138,7 +138,6 @@ impl Crew {
                 position,
                 is_binding,
             });
-            self.seek_spares_afresh(host);
             let Some(at) = self.find(host) else {
                 let hand = Hand {
                     parts: vec![part],
@@ -375,7 +374,6 @@ impl Crew {
             batches.forget_words_of(host);
         }
         self.stir(host);
-        self.seek_spares_afresh(host);
         self.compare_again();
         let mut member = self.members.edit(at);
         member.rouse(cx);
@@ -425,7 +423,6 @@ impl Crew {
             label: record.label.clone(),
             lease_ms: record.lease.shortest_ms(),
             permit_ms: record.lease.permit_ms,
-            awaits_room: record.may_divert().then(|| record.may_overflow()),
             kept: confirmed && record.lease.keeps_flows(),
             decision: member.decision(record),
             again,

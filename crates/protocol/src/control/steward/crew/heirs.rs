@@ -299,10 +299,8 @@ impl Crew {
                 .flat_map(|it| &it.formers);
             // A supplier returns flows with its latest order, which may be another batch's. So only its own
             // number, the last one tried, says where to go on.
-            let is_next = |&&host: &&HostId| {
-                let is_absent = cx.link().is_suspect(host) || self.is_written_off(host);
-                order.tried.last() < Some(&host) && !is_absent
-            };
+            let is_next =
+                |&&host: &&HostId| order.tried.last() < Some(&host) && !cx.link().is_suspect(host);
             if let Some(&former) = formers.filter(is_next).min() {
                 let supply = Supply {
                     flows: runs.to_vec(),

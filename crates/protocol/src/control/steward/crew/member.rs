@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::Clearance;
-use super::laggards::Progress;
 use super::receipts::{Speaker, Told};
 use super::waivers::Waiver;
 use crate::control::context::Context;
-use crate::control::message::{Decision, Order, Outlook, ToMember, Upkeep};
+use crate::control::message::{Decision, Order, ToMember, Upkeep};
 use crate::control::record::{Record, Saved};
 use crate::control::shares::{self, Part};
 use crate::request::Holdup;
@@ -78,7 +77,6 @@ pub(super) struct MemberView {
     pub may_have_delivered: bool,
     pub waiver: Option<Box<Waiver>>,
     pub holdup: Option<Holdup>,
-    pub outlook: Option<Outlook>,
     pub gaits: [Gait; 2],
     /// When its answer to a poll was due, if it has not reported since.
     pub answer_by: Option<Nanos>,
@@ -89,20 +87,6 @@ pub(super) struct MemberView {
 impl MemberView {
     pub(super) fn is_saved(&self) -> bool {
         self.saved == self.receives
-    }
-
-    /// Whether flows wait for room there.
-    pub(super) fn is_short(&self) -> bool {
-        self.outlook.is_some_and(|it| it.is_short) && !self.is_saved()
-    }
-
-    pub(super) fn progress(&self) -> Progress {
-        Progress {
-            saved_bytes: self.progress.bytes,
-            all_bytes: self.outlook.map_or(0, |it| it.bytes),
-            flows: self.receives,
-            saved_flows: self.saved,
-        }
     }
 
     pub(super) fn has_opened(&self) -> bool {

@@ -40,13 +40,12 @@ pub enum Mark {
     Waived,
     Leaving,
     Lagging,
-    Short,
 }
 
 /// All that the roster keeps of one member apart from the member itself.
 #[derive(PartialEq, Eq)]
 struct Facts {
-    marks: [Option<Mark>; 13],
+    marks: [Option<Mark>; 12],
     receives: bool,
     progress: Saved,
     gaits: [Gait; 2],
@@ -71,7 +70,6 @@ impl Facts {
                 member.waiver.is_some().then_some(Mark::Waived),
                 member.departure.map(|_| Mark::Leaving),
                 member.gaits.iter().any(lags).then_some(Mark::Lagging),
-                member.is_short().then_some(Mark::Short),
             ],
             receives: member.receives > 0,
             progress: member.progress,

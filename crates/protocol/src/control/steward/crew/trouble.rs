@@ -1,5 +1,6 @@
 //! Tells a client which members to go on without: the silent ones, and the far slower.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use super::stragglers::{Contestant, FAR_SLOWER};
@@ -25,14 +26,17 @@ impl Crew {
         let stragglers = self.stragglers.iter().flat_map(|it| it.slow());
         let stragglers = stragglers.filter_map(|&host| self.member(host));
         let odd = (self.members.doubted(cx)).chain(self.members.marked(Mark::Lagging));
-        let odd = odd.chain(self.members.marked(Mark::Short));
         let odd = BTreeMap::from_iter(odd.chain(stragglers).map(|it| (it.host, it)));
         let needed = odd.into_values().filter(|member| member.is_needed());
         let needed = needed.filter(|member| !self.has_heir(cx, member.host));
+        let usual = LazyCell::new(|| [0, 1].map(|way| self.members.usual_rate(way)));
         needed.filter_map(move |member| {
             // A link that fails is slow both ways as a rule, and a host is surer of its uplink.
             let left = [!member.is_done(), !member.is_saved()];
-            let lags = |way: usize| left[way] && self.has_lagging_gait(member, way);
+            let lags = |way: usize| match member.gaits[way] {
+                Gait::Lags(rate) => left[way] && FAR_SLOWER * rate.bytes() < usual[way],
+                _ => false,
+            };
             let slow = (0..2).any(lags)
                 || (self.stragglers.as_ref()).is_some_and(|all| all.is_slow(member.host));
             let silent = cx.link().is_silent(member.host).then(|| {
@@ -41,16 +45,9 @@ impl Crew {
                     false => Trouble::Silent,
                 }
             });
-            let full = member.is_short().then_some(Trouble::Full);
-            let trouble =
-                (silent.or(full)).or((slow && !member.is_done()).then_some(Trouble::Slow));
+            let trouble = silent.or((slow && !member.is_done()).then_some(Trouble::Slow));
             Some((member.host, trouble?))
         })
-    }
-
-    /// Whether it moves far less one way than the other members can, by its own account.
-    pub(super) fn has_lagging_gait(&self, member: &MemberView, way: usize) -> bool {
-        matches!(member.gaits[way], Gait::Lags(rate) if FAR_SLOWER * rate.bytes() < self.members.usual_rate(way))
     }
 
     /// Looks at the members from time to time, for as long as a client is `watching`.
@@ -101,7 +98,7 @@ impl Crew {
     /// When to see if it has.
     pub fn doubt_deadline(&self, cx: &Context) -> Option<Nanos> {
         let link = cx.link();
-        let seems = |host| link.is_said_to_be_silent(host) || link.is_doubtful(host);
+        let seems = |host| link.is_rumoured(host) || link.is_doubtful(host);
         (self.has_doubts(cx, seems)).then(|| cx.now() + link.pace().timeout())
     }
 

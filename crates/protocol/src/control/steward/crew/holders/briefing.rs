@@ -155,7 +155,6 @@ impl Crew {
         role: Role,
     ) -> Box<Brief> {
         Box::new(Brief {
-            awaits_room: None,
             id: self.id,
             ballot: self.ballot,
             serial: 0,
