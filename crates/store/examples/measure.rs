@@ -1,6 +1,6 @@
 //! Measures the store alone, with no network or protocol in front of it.
 //!
-//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY [bulk|flood|turnover|paced|many|latency]`
+//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY [bulk|flood|turnover|paced|small|many|records|latency]`
 
 use std::error::Error;
 use std::path::Path;
@@ -319,6 +319,66 @@ fn hold_up(directory: &Path) {
     );
 }
 
+/// What a flow costs beside its bytes. Stages of 200 mappers' flows of 256 bytes come as four senders' bundles do.
+fn small(directory: &Path) {
+    let (mut host, stages, width, length) = (Host::open(directory), 25, 200, 256);
+    // SAFETY: the call has no preconditions.
+    let allocated = || unsafe { libc::mallinfo2() }.uordblks as f64;
+    let (count, before) = ((stages * width * width) as f64, allocated());
+    let flow = |stage: u64, mapper, reducer| (stage << 32) + mapper * width + reducer;
+    let reducers = || (0..stages).flat_map(|stage| (0..width).map(move |reducer| (stage, reducer)));
+    let saving = time(|| {
+        for (stage, reducer) in reducers() {
+            for sender in 0..4 {
+                let bytes = &host.bytes[..length as usize];
+                let of = |mapper| (piece(flow(stage, mapper, reducer), length, 0), bytes);
+                host.store.append_all((sender..width).step_by(4).map(of));
+            }
+            host.unsaved += width * length;
+            host.wait(|host| host.unsaved < 1 << 20);
+        }
+        host.wait(|host| host.unsaved == 0);
+    });
+    host.persist();
+    let (memory, reader) = (allocated() - before, host.store.reader());
+    let reading = time(|| {
+        for (stage, reducer) in reducers() {
+            let span = |mapper| Span {
+                key: key(flow(stage, mapper, reducer)),
+                offset: 0,
+                length,
+            };
+            (reader.read_whole(&Vec::from_iter((0..width).map(span)))).unwrap();
+        }
+    });
+    let releasing = time(|| {
+        (0..stages).for_each(|stage| host.store.discard(key(stage << 32).ticket));
+        host.persist();
+        while host.store.stats().flows > 0 {
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
+    let [save, read, release] = [saving, reading, releasing].map(|(_, cpu)| cpu * 1e6 / count);
+    println!(
+        "a small flow takes {save:.2} µs of CPU to save, {read:.2} to read and {release:.2} to release, and {:.0} bytes",
+        memory / count
+    );
+}
+
+/// Commits of new records, which make the journal grow.
+fn records(directory: &Path) {
+    let (mut host, count) = (Host::open(directory), 2_000u32);
+    let (wall, cpu) = time(|| {
+        for key in 0..count {
+            host.persisted = false;
+            (host.store).persist(key.to_be_bytes().into(), Some(vec![2; 1_000]), Some(0));
+            host.wait(|host| host.persisted);
+        }
+    });
+    let [wall, cpu] = [wall, cpu].map(|it| it * 1e6 / f64::from(count));
+    println!("a new record takes {wall:.0} µs, and {cpu:.0} of CPU");
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let root = std::env::args_os()
         .nth(1)
@@ -339,8 +399,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     if wants("paced") {
         paced(fresh()?.path());
     }
+    if wants("small") {
+        small(fresh()?.path());
+    }
     if wants("many") {
         hold_up(fresh()?.path());
+    }
+    if wants("records") {
+        records(fresh()?.path());
     }
     if wants("latency") {
         latency(fresh()?.path(), 1);

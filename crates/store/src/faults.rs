@@ -42,6 +42,14 @@ impl Switches {
         fs::write(self.folder.join(FAIL_SYNC), "")
     }
 
+    /// Takes that order back.
+    pub fn spare_next_sync(&self) -> io::Result<()> {
+        match self.sync_will_fail() {
+            true => fs::remove_file(self.folder.join(FAIL_SYNC)),
+            false => Ok(()),
+        }
+    }
+
     /// Whether the sync that was ordered to fail is still to come.
     pub fn sync_will_fail(&self) -> bool {
         self.folder.join(FAIL_SYNC).exists()

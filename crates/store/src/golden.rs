@@ -1,5 +1,5 @@
 //! Pins the bytes of frames and their tables. If a test here fails, disks in use would be misread:
-//! see "Changing the format" in `docs/storage.md`.
+//! see "Changing the format" in `crates/store/README.md`.
 
 use std::borrow::Cow;
 

@@ -26,7 +26,7 @@ use self::history::{Header, State, Version};
 use self::records::Records;
 use self::space::Space;
 use crate::digest::Partial;
-use crate::index::{Extent, Flow, Index, STEP_ITEMS, SegmentId, Target};
+use crate::index::{Extent, Flow, FlowRef, Index, STEP_ITEMS, SegmentId, Target};
 use crate::random::random;
 use crate::segment::scan::LEAST_RANDOM_STREAM;
 use crate::segment::table::{Entry, Frame};
@@ -209,7 +209,7 @@ impl Catalog {
                     position,
                     ..from
                 };
-                let takes = |flow: &Flow| {
+                let takes = |flow: FlowRef| {
                     flow.meta.length == 0 && flow.anchor.as_deref().is_none_or(|it| *it == from)
                 };
                 if from.length == 0 && self.index.get(key).is_some_and(takes) {
@@ -407,7 +407,7 @@ impl Catalog {
     }
 
     /// Removes what `key` has if bytes under `meta` cannot join it. Returns what they make together.
-    fn make_way(&mut self, key: FlowKey, meta: FlowMeta) -> (FlowMeta, Option<&Flow>) {
+    fn make_way(&mut self, key: FlowKey, meta: FlowMeta) -> (FlowMeta, Option<FlowRef<'_>>) {
         while self.index.is_discarded(key.ticket) && self.sweep() {}
         match self.index.get(key).map(|flow| flow.meta.joined(meta)) {
             Some(Some(joined)) => return (joined, self.index.get(key)),

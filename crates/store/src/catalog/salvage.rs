@@ -21,7 +21,7 @@ pub fn salvage(ledger: &mut Ledger, key: FlowKey) -> Option<Vec<Range<u64>>> {
     let new = catalog.index.get(key).filter(|new| new.sums.is_none())?;
     let is_there = |extent: &&Extent| catalog.space.has_file_of(extent);
     let kept = Vec::from_iter(old.extents.iter().filter(is_there).copied());
-    let applies = (1..old.extents.len()).contains(&kept.len()) && are_alike(old, new);
+    let applies = (1..old.extents.len()).contains(&kept.len()) && are_alike(&old, &new);
     let meta = new.meta;
     ledger.catalog.index.mark_salvaged(old_key);
     applies.then(|| {

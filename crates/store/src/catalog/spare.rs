@@ -13,7 +13,7 @@ use tagflow_protocol::{FlowKey, FlowMeta};
 
 use crate::catalog::ledger::Ledger;
 use crate::catalog::{Catalog, Change};
-use crate::index::{self, Extent, Flow, Index};
+use crate::index::{self, Extent, Flow, FlowRef, Index};
 use crate::segment::table::Entry;
 
 pub type Parts = BTreeMap<FlowKey, Vec<Part>>;
@@ -94,7 +94,7 @@ fn keys(flow: FlowKey) -> impl Iterator<Item = FlowKey> {
     (FlowKey::FIRST_SPARE..=u8::MAX).map(move |copy| flow.with_copy(copy))
 }
 
-fn spares(index: &Index, flow: FlowKey) -> impl Iterator<Item = (FlowKey, &Flow)> {
+fn spares(index: &Index, flow: FlowKey) -> impl Iterator<Item = (FlowKey, FlowRef<'_>)> {
     keys(flow).filter_map(|key| Some((key, index.get(key)?)))
 }
 
@@ -113,9 +113,9 @@ pub fn keep(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<StoredFlo
     if alike.iter().any(|(_, spare)| has_it(spare)) {
         return None;
     }
-    let stays_unfinished = |(_, spare): &&(_, &Flow)| !Part::of(spare).with(part).is_whole();
+    let stays_unfinished = |(_, spare): &&(_, FlowRef)| !Part::of(spare).with(part).is_whole();
     let (key, extents) = match alike.iter().find(stays_unfinished) {
-        Some(&(key, spare)) => (key, part.beyond(spare)),
+        Some((key, spare)) => (*key, part.beyond(spare)),
         None => (
             keys(flow).find(|&key| index.get(key).is_none())?,
             part.extents.clone(),
@@ -136,7 +136,7 @@ pub fn assemble(ledger: &mut Ledger) -> Vec<StoredFlow> {
     let mut flows = Parts::new();
     for (key, spare) in index.flows() {
         if key.is_spare() && !spare.is_whole() {
-            let mut part = Part::of(spare);
+            let mut part = Part::of(&spare);
             part.extents.retain(|extent| space.has_file_of(extent));
             part.add_to(flows.entry(key.with_copy(0)).or_default());
         }

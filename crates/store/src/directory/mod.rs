@@ -10,17 +10,18 @@ pub mod read_only;
 pub mod watch;
 
 use std::fs::{self, TryLockError};
-use std::io;
+use std::io::{self, IoSlice};
 use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom, StatxFlags};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::io::{Errno, ReadWriteFlags, preadv2, pwritev};
+use smallvec::SmallVec;
 use tagflow_protocol::HostId;
 
 use self::mountinfo::{Mount, is_mounted};
@@ -443,12 +444,27 @@ impl File for RealFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_runs_at(&[bytes], offset)
+    }
+
+    fn write_runs_at(&self, runs: &[&[u8]], mut offset: u64) -> io::Result<()> {
         // XFS sets space aside past a cached write that extends a file, which would look like another program's.
-        let end = offset + bytes.len() as u64;
+        let end = offset + runs.iter().map(|it| it.len() as u64).sum::<u64>();
         if self.is_cached && self.size()? < end {
             self.file.set_len(end)?;
         }
-        self.file.write_all_at(bytes, offset)
+        let mut slices = SmallVec::<[_; 4]>::from_iter(runs.iter().map(|it| IoSlice::new(it)));
+        let mut left = &mut slices[..];
+        while offset < end {
+            match rustix::io::retry_on_intr(|| pwritev(&self.file, left, offset))? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                count => {
+                    IoSlice::advance_slices(&mut left, count);
+                    offset += count as u64;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

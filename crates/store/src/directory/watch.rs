@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use crate::buffer::Pool;
 use crate::directory::abandoned::WRITTEN_OFF;
-use crate::disk::{Access, Disk, File};
+use crate::disk::{Access, Disk, File, write_each};
 use crate::errand::{self, Errands};
 use crate::error::{Context, Error};
 use crate::latch::Latch;
@@ -395,6 +395,13 @@ impl File for Watched<dyn File> {
         self.call(Kind::Write, move |file| {
             file.write_at(&own[..length], offset)
         })
+    }
+
+    fn write_runs_at(&self, runs: &[&[u8]], offset: u64) -> io::Result<()> {
+        match self.watch.is_patient() {
+            true => (self.watch).note(Kind::Write, || self.inner().write_runs_at(runs, offset)),
+            false => write_each(self, runs, offset),
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -3,6 +3,7 @@
 mod commit;
 mod compact;
 mod evacuate;
+mod land;
 mod mend;
 mod prime;
 mod relocate;
@@ -22,6 +23,7 @@ pub use tidy::HOLE_TIDYINGS;
 pub fn run(storage: &Arc<Storage>, job: Job) {
     match job {
         Job::Write(volume, writer, cargo) => write::write(storage, volume, writer, cargo),
+        Job::Index => land::index(storage),
         Job::Prime(volume, writer) => prime::prime(storage, volume, writer),
         Job::Commit(volume, journal, floor) => commit::commit(storage, volume, journal, floor),
         Job::Renew(volume, renewal) => renew::renew(storage, volume, renewal),

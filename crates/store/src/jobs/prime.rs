@@ -2,10 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::land::land;
 use super::tidy::HOLE_SHARE;
 use crate::disk::BLOCK;
 use crate::error::Error;
 use crate::index::{SegmentId, VolumeId};
+use crate::queue::landing::{Landing, Reach};
 use crate::queue::seat::Part;
 use crate::segment::primed::STEP_BYTES;
 use crate::segment::{self, Writer, blank};
@@ -20,23 +22,24 @@ pub fn prime(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>) {
 
     let mut ledger = storage.ledger.lock();
     match &writer {
-        Some(writer) => {
-            ledger.catalog.space.place(id, Some(volume));
-            ledger.catalog.space.note_salt(id, writer.layout);
-            ledger.catalog.extend_segment(id, writer.end);
-        }
+        Some(writer) => ledger.catalog.space.note_salt(id, writer.layout),
         None => ledger.catalog.space.blanks.forget(id),
     }
-    let spent = writer.take_if(|_| !matches!(outcome, Ok(true)));
-    if spent.is_some() {
-        ledger.catalog.space.close(id);
-    }
-    let mut queue = storage.settle(ledger);
+    drop(ledger);
+    let is_last = !matches!(outcome, Ok(true));
+    let landing = Landing {
+        volume,
+        segment: writer.as_ref().map(|it| Reach::of(it, is_last)),
+        saved: None,
+        writing_bytes: 0,
+    };
+    let _spent = writer.take_if(|_| is_last);
+    let mut queue = storage.queue.lock();
     queue.seats[volume].end_priming(writer);
     if let Some(error) = outcome.err().filter(|error| !error.is_full()) {
         storage.fail(&mut queue, volume, Part::Segments, &error);
     }
-    drop(queue);
+    land(storage, queue, landing);
 }
 
 /// Returns whether there was room for them.

@@ -71,7 +71,7 @@ pub fn find(
         let (ledger, mut last) = (storage.ledger.lock_last(), None);
         found.count = ledger.catalog.version.count;
         for (key, flow) in ledger.catalog.index.flows_after(after).take(STEP_ITEMS) {
-            let adrift = (anchors && ledger.catalog.space.is_adrift(flow))
+            let adrift = (anchors && ledger.catalog.space.is_adrift(&flow))
                 .then(|| flow.anchor.as_deref().copied().unwrap_or_default());
             let placed = flow.places().filter(|e| segments.contains(&e.segment));
             for extent in placed.chain(&adrift) {

@@ -177,8 +177,8 @@ fn retire(storage: &Storage) -> Vec<Writer> {
     let compacting = space.is_worth_compacting() || (squeezing && space.can_squeeze());
 
     let (mut queue, mut retired) = (storage.queue.lock(), Vec::new());
-    for seat in &mut queue.seats {
-        retired.extend(seat.writers.extract_if(.., |writer| {
+    for volume in 0..queue.seats.len() {
+        retired.extend(queue.take_writers(volume, |writer| {
             // A primed segment is worth keeping for its zeros, even if its frames are not.
             unfilled.contains(&writer.id)
                 || space.is_in_the_way(writer.id, punching, squeezing)

@@ -16,6 +16,7 @@ pub mod replay;
 pub mod restore;
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use self::reached::{Reached, parse_fields};
@@ -23,7 +24,7 @@ use crate::buffer::Pool;
 use crate::catalog::Catalog;
 use crate::catalog::history::{Name, Version};
 use crate::catalog::update::Update;
-use crate::disk::{Access, Disk, File};
+use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error, is_full};
 use crate::frame;
 use crate::options::Options;
@@ -40,6 +41,11 @@ const SNAPSHOTS_PER_FILE: u64 = 3;
 
 /// Up to this size a journal starts again within a commit, in about a millisecond.
 const MOST_SMALL_CAPACITY: u64 = 1 << 20;
+
+/// So much of a file is filled with zeros as it grows, in steps that hold up other writes little. A larger
+/// file's would take a device longer than they save.
+const MOST_ZEROS: u64 = 16 << 20;
+const ZEROS_STEP: usize = 512 << 10;
 
 /// What the names of a journal's two files start with.
 pub fn stem(Name { disk, start }: Name) -> String {
@@ -325,9 +331,27 @@ fn open(disk: &dyn Disk, name: &str) -> Result<Box<dyn File>, Error> {
 
 /// On a full disk the journal makes do with the space that it has.
 fn reserve(file: &dyn File, size: u64) -> io::Result<()> {
-    if file.size()? >= size {
+    let old = file.size()?;
+    if old >= size {
         return Ok(());
     }
-    file.reserve(size)
-        .or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
+    let grown = file
+        .reserve(size)
+        .and_then(|()| write_zeros(file, old..size));
+    grown.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
+}
+
+/// Space that is only set aside is as slow to sync as an append is (`journal/short-writes.md`).
+fn write_zeros(file: &dyn File, added: Range<u64>) -> io::Result<()> {
+    let (start, end) = (
+        added.start.next_multiple_of(BLOCK as u64),
+        added.end.min(MOST_ZEROS),
+    );
+    let mut zeros = Pool::default().take(ZEROS_STEP, false);
+    for at in (start..end).step_by(ZEROS_STEP) {
+        let zeros = &mut zeros[..ZEROS_STEP.min((end - at) as usize)];
+        zeros.fill(0);
+        file.write_at(zeros, at)?;
+    }
+    Ok(())
 }

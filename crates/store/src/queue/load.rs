@@ -14,8 +14,11 @@ use crate::frame::{self, HEADER_BYTES, Header};
 use crate::index::SegmentId;
 use crate::latch::Latch;
 use crate::queue::batch::{Batch, Table};
+use crate::queue::landing::Saved;
+use crate::segment::Writer;
 use crate::segment::lane::Standing;
 use crate::segment::reused::Layout;
+use crate::segment::table::Frame;
 
 /// What a write is given.
 pub enum Cargo {
@@ -98,16 +101,36 @@ impl Load {
         }
     }
 
+    /// What the ledger needs, once the `writer` has appended it. One with no frame needs no writer.
+    pub fn saved(&self, contents: Contents, writer: Option<&Writer>) -> Saved {
+        let (segment, end) = writer.map_or((0, 0), |it| (it.id, it.end));
+        let mut end = end - self.frame_bytes() as u32;
+        let frame = |(image, table): (&Image, Table)| {
+            let start = end;
+            end += image.bytes() as u32;
+            Frame {
+                segment,
+                start,
+                end,
+                first_piece: image.header.sequence.get(),
+                entries: table.entries,
+                partials: table.partials,
+            }
+        };
+        Saved {
+            first_piece: self.first_piece,
+            awaits: self.awaits,
+            frames: self.images.iter().zip(contents.tables).map(frame).collect(),
+            pieces: contents.pieces,
+        }
+    }
+
     pub fn frame_bytes(&self) -> usize {
         self.images.iter().map(Image::bytes).sum()
     }
 }
 
 impl Image {
-    pub fn first_piece(&self) -> u64 {
-        self.header.sequence.get()
-    }
-
     pub fn bytes(&self) -> usize {
         self.header.frame_bytes()
     }

@@ -5,6 +5,7 @@ pub mod backlog;
 pub mod batch;
 pub mod changes;
 pub mod era;
+pub mod landing;
 pub mod load;
 pub mod placement;
 pub mod roll;
@@ -21,6 +22,7 @@ use tagflow_protocol::{CoflowId, Ticket};
 use self::backlog::Backlog;
 use self::batch::{Batch, Shape};
 use self::changes::Changes;
+use self::landing::Landings;
 use self::load::{Begun, Cargo, Load, Taken};
 use self::placement::Placement;
 use self::roll::Roll;
@@ -49,6 +51,8 @@ const CALM: Duration = Duration::from_micros(200);
 
 pub enum Job {
     Write(VolumeId, Option<Writer>, Cargo),
+    /// Its taker counts as an [indexer](Landings::indexers).
+    Index,
     /// With the segment to add zeros to, unless one is to be begun.
     Prime(VolumeId, Option<Writer>),
     /// With the number below which every piece is indexed.
@@ -75,7 +79,7 @@ impl Job {
             | Self::Mend(volume, _)
             | Self::Compact(volume)
             | Self::Evacuate(volume) => Some(volume),
-            Self::Sweep | Self::Tidy => None,
+            Self::Index | Self::Sweep | Self::Tidy => None,
         }
     }
 }
@@ -83,7 +87,7 @@ impl Job {
 /// Pieces that have their numbers, and are not yet indexed.
 pub struct Flight {
     pub first_piece: u64,
-    /// `None` until its frames are laid out.
+    /// `None` until its frames are laid out, and once they are synced.
     pub load: Option<Arc<Load>>,
     /// Where and when its last write began, unless that failed.
     pub attempt: Option<(VolumeId, Instant)>,
@@ -92,6 +96,7 @@ pub struct Flight {
 pub struct Queue {
     pub backlog: Backlog,
     pub flights: Vec<Flight>,
+    pub landings: Landings,
     /// Pieces are numbered when their write begins, so a discard covers those below a number.
     pub next_piece: u64,
     pub era: u64,
@@ -119,6 +124,7 @@ impl Queue {
         Self {
             backlog: Backlog::new(),
             flights: Vec::new(),
+            landings: Landings::default(),
             next_piece,
             era: 0,
             changes: Changes::default(),
@@ -155,6 +161,24 @@ impl Queue {
     pub fn tidy_soon(&mut self) {
         self.tidy_due
             .get_or_insert_with(|| Instant::now() + TIDY_PERIOD);
+    }
+
+    pub fn flight(&mut self, first_piece: u64) -> &mut Flight {
+        let found = (self.flights.iter_mut()).find(|it| it.first_piece == first_piece);
+        found.expect("it stays until its first write to end is indexed")
+    }
+
+    /// The idle writers that are `wanted`, for the ledger's holder to close their segments.
+    pub fn take_writers(
+        &mut self,
+        volume: VolumeId,
+        wanted: impl Fn(&Writer) -> bool,
+    ) -> Vec<Writer> {
+        let is_taken = |it: &mut Writer| !self.landings.has_any_of(it.id) && wanted(it);
+        self.seats[volume]
+            .writers
+            .extract_if(.., is_taken)
+            .collect()
     }
 
     pub fn is_writing(&self) -> bool {
@@ -252,6 +276,9 @@ impl Queue {
 
     /// When the next job can start, unless a running one ends first.
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
+        if self.landings.want_indexer() {
+            return Some(now);
+        }
         let commits = [self.next_commit(), self.next_catch_up()].map(|c| c.map(|(due, _)| due));
         let has_chore =
             |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some() || seat.can_prime(now);
@@ -294,7 +321,7 @@ impl Queue {
             };
             let is_quick = behind + snapshot_bytes as usize <= QUICK_BYTES
                 && ledger.drafts[volume].update.is_none();
-            return is_quick.then(|| self.take_job(now))?;
+            return is_quick.then(|| self.take_lead(now, volume))?;
         }
         self.take_quick_write(now)
     }
@@ -312,10 +339,12 @@ impl Queue {
 
     pub fn take_job(&mut self, now: Instant) -> Option<Job> {
         let reached = |due: Option<Instant>| due.is_some_and(|due| due <= now);
+        if self.landings.want_indexer() {
+            self.landings.indexers += 1;
+            return Some(Job::Index);
+        }
         if let Some((_, volume)) = self.next_commit().filter(|(due, _)| *due <= now) {
-            (self.lead, self.commit_due) = (volume, None);
-            self.changes.taken = self.changes.queued;
-            return self.take_commit(now, volume);
+            return self.take_lead(now, volume);
         }
         if let Some(job) = self.take_write(now) {
             return Some(job);
@@ -352,6 +381,12 @@ impl Queue {
             (self.tidy_due, self.tidying) = (None, true);
             Job::Tidy
         })
+    }
+
+    fn take_lead(&mut self, now: Instant, volume: VolumeId) -> Option<Job> {
+        (self.lead, self.commit_due) = (volume, None);
+        self.changes.taken = self.changes.queued;
+        self.take_commit(now, volume)
     }
 
     fn take_commit(&mut self, now: Instant, volume: VolumeId) -> Option<Job> {

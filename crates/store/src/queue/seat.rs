@@ -58,6 +58,8 @@ pub struct Seat {
     /// The writes under way, and those of them that took batches.
     pub writing: usize,
     pub begun: Vec<Begun>,
+    /// How many have ended, and are not yet [in the ledger](super::landing).
+    pub landing: usize,
     /// When it last had a short coflow's write, or a commit that something waited for.
     pub hurried_at: Option<Instant>,
     /// Its small writes, whether they want another primed segment, and whether a job is writing zeros.
@@ -104,6 +106,7 @@ impl Seat {
             writers: Vec::new(),
             writing: 0,
             begun: Vec::new(),
+            landing: 0,
             hurried_at: None,
             small_writes: Run::default(),
             lacks_primed: false,
@@ -163,7 +166,7 @@ impl Seat {
         self.mending
             || self.renewing
             || self.priming
-            || self.writing > 0
+            || self.writing + self.landing > 0
             || self.committing_since.is_some()
     }
 
@@ -175,12 +178,12 @@ impl Seat {
         self.retry_at.is_some_and(|at| now < at)
     }
 
-    /// The most that a request may have. Long ones cost a device less, so they are cut only while callers wait for it.
+    /// The most that a request may have. Long ones cost a device less, so frames are cut only while callers wait for it.
     pub fn part_bytes(&self, now: Instant) -> usize {
         let is_contended = (self.hurried_at).is_some_and(|at| now < at + CONTENTION);
         match self.pace.is_device() && is_contended {
-            true => self.pace.part_bytes(),
-            false => usize::MAX,
+            true => self.pace.part_bytes().min(self.pace.long_part_bytes()),
+            false => self.pace.long_part_bytes(),
         }
     }
 

@@ -17,7 +17,7 @@ use crate::directory::watch::{self, HUNG_TICKS, PATIENT_TICKS};
 use crate::disk::{Access, BLOCK, File};
 use crate::errand::Errands;
 use crate::index::{Extent, SegmentId, VolumeId};
-use crate::read::neighbourhood::{self, NEIGHBOURHOOD, ReadAhead};
+use crate::read::neighbourhood::{NEIGHBOURHOOD, ReadAhead};
 use crate::segment::table::Entry;
 use crate::storage::doubt::MISSING;
 use crate::storage::stall::{Progress, Spot};
@@ -364,7 +364,8 @@ fn load_here(
             .iter()
             .filter(|_| scattered && !volume.disk.is_memory())
             .map(|run| &run.bytes);
-        let next = neighbourhood::prefetch(&*file, places);
+        let next =
+            (storage.reads_ahead).prefetch(Instant::now(), (runs[0].segment, &*file), places);
         for run in runs {
             let spot = Spot {
                 blocks: blocks_of(&run.bytes),

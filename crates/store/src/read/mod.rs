@@ -125,11 +125,16 @@ impl Reader {
     /// Fails with a flow that has no sums yet.
     fn plan_whole(&self, spans: &[Span]) -> Result<(Plan, Vec<Content>), FlowKey> {
         let index = &self.storage.ledger.lock().catalog.index;
-        let flow_of = |span: &Span| index.get(span.key).ok_or(span.key);
-        let flows = spans.iter().map(flow_of).collect::<Result<Vec<_>, _>>()?;
-        let contents = (spans.iter().zip(&flows)).map(|(span, flow)| content(flow).ok_or(span.key));
-        let contents = contents.collect::<Result<_, _>>()?;
-        Ok((plan_in(spans, flows.into_iter().map(Some)), contents))
+        let (mut needs, mut contents) = (
+            Ok(Vec::with_capacity(spans.len())),
+            Vec::with_capacity(spans.len()),
+        );
+        for span in spans {
+            let flow = index.get(span.key).ok_or(span.key)?;
+            contents.push(content(&flow).ok_or(span.key)?);
+            needs = needs.and_then(|needs| plan_one(needs, span, &flow));
+        }
+        Ok((needs, contents))
     }
 
     /// The CRC-32C of a flow's first bytes. Only an extent that they end within is read.
@@ -203,7 +208,7 @@ impl Reader {
             crc32c,
             digest,
         };
-        if ledger.catalog.index.get(key).and_then(content) != Some(found) {
+        if ledger.catalog.index.get(key).as_deref().and_then(content) != Some(found) {
             ledger.record(Change::Sums {
                 key,
                 crc32c,
@@ -277,34 +282,36 @@ type Plan = Result<Vec<Need>, ReadError>;
 
 /// The extents that make up `spans`, in order.
 fn plan(index: &Index, spans: &[Span]) -> Plan {
-    plan_in(spans, spans.iter().map(|span| index.get(span.key)))
+    (spans.iter()).try_fold(Vec::with_capacity(spans.len()), |needs, span| {
+        let Some(flow) = index.get(span.key) else {
+            let (key, reason) = (span.key, "is gone".into());
+            return Err(ReadError::Damaged { key, reason });
+        };
+        plan_one(needs, span, &flow)
+    })
 }
 
-fn plan_in<'a>(spans: &[Span], flows: impl Iterator<Item = Option<&'a Flow>>) -> Plan {
-    let mut needs = Vec::with_capacity(spans.len());
-    for (span, flow) in spans.iter().zip(flows) {
-        let (key, mut offset, length) = (span.key, span.offset, span.length);
-        let damaged = |reason| ReadError::Damaged { key, reason };
-        let flow = flow.ok_or_else(|| damaged("is gone".into()))?;
-        let end = offset.saturating_add(length);
-        for &extent in flow.extents_from(offset) {
-            if offset == end || extent.offset > offset {
-                break;
-            }
-            let reach = extent.end().min(end);
-            if reach > offset {
-                let wanted = (offset - extent.offset) as usize..(reach - extent.offset) as usize;
-                needs.push(Need {
-                    key,
-                    extent,
-                    wanted,
-                });
-                offset = reach;
-            }
+fn plan_one(mut needs: Vec<Need>, span: &Span, flow: &Flow) -> Plan {
+    let (key, mut offset) = (span.key, span.offset);
+    let end = offset.saturating_add(span.length);
+    for &extent in flow.extents_from(offset) {
+        if offset == end || extent.offset > offset {
+            break;
         }
-        if offset < end {
-            return Err(damaged(format!("lacks byte {offset}")));
+        let reach = extent.end().min(end);
+        if reach > offset {
+            let wanted = (offset - extent.offset) as usize..(reach - extent.offset) as usize;
+            needs.push(Need {
+                key,
+                extent,
+                wanted,
+            });
+            offset = reach;
         }
+    }
+    if offset < end {
+        let reason = format!("lacks byte {offset}");
+        return Err(ReadError::Damaged { key, reason });
     }
     Ok(needs)
 }

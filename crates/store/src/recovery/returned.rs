@@ -74,7 +74,7 @@ impl News {
             let unheard = BTreeSet::from_iter(unheard.map(|extent| extent.segment));
             let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
             if is_new_and_empty || !unheard.is_empty() || !flow.is_whole() {
-                let part = Part::of(flow);
+                let part = Part::of(&flow);
                 self.flows.push(Theirs { key, part, unheard });
             }
         }

@@ -57,10 +57,10 @@ pub fn index(ledger: &mut Ledger, tails: Vec<&mut Tail>, count: u64, doubted: bo
 fn follow(ledger: &mut Ledger, &Entry { key, meta, .. }: &Entry, to: Extent) -> bool {
     let flow = ledger.catalog.index.get(key).filter(|it| it.meta == meta);
     let from = flow.and_then(|flow| match meta.length {
-        0 => flow.anchor.as_deref().or(Some(&to)),
-        _ => flow.twins(&to).next(),
+        0 => flow.anchor.as_deref().copied().or(Some(to)),
+        _ => flow.twins(&to).next().copied(),
     });
-    let Some(&from) = from else { return false };
+    let Some(from) = from else { return false };
     ledger.record(Change::moved(key, from, to));
     true
 }
@@ -68,7 +68,7 @@ fn follow(ledger: &mut Ledger, &Entry { key, meta, .. }: &Entry, to: Extent) -> 
 fn keep(ledger: &mut Ledger, parts: Parts) {
     for (key, parts) in parts {
         for part in parts {
-            if !(ledger.catalog.index.get(key)).is_some_and(|flow| part.makes(flow)) {
+            if !(ledger.catalog.index.get(key)).is_some_and(|flow| part.makes(&flow)) {
                 spare::keep(ledger, key, &part);
             }
         }

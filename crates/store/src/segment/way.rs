@@ -1,8 +1,8 @@
 //! The right of way at one device.
 //!
 //! A device serves what it has been given in turn, and a synced write takes several turns. So only the best writes
-//! give it requests, and large requests make way for a sync that a caller is likely to wait for. The constants are
-//! from `journal/order-at-a-disk.md`.
+//! give it requests, and large reads and upkeep make way for a sync that a caller is likely to wait for. Ranked writes
+//! do not, since their callers would lose more by the idle device. The constants are from `journal/order-at-a-disk.md`.
 
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -31,10 +31,9 @@ const LONGEST_WAIT: Duration = Duration::from_millis(10);
 pub enum Passer {
     /// A write that is giving the device its requests.
     Stream(Standing),
-    /// A write that saves the last of what its coflow has brought: its sync, or all of a [brief](BRIEF_BYTES) one.
-    End(Standing),
-    /// A commit that something waits for.
-    Record,
+    /// A commit that something waits for, or a write that saves the last of what its coflow has brought: its sync, or
+    /// all of a [brief](BRIEF_BYTES) one.
+    Sync,
 }
 
 #[derive(Default)]
@@ -57,12 +56,8 @@ impl State {
         self.passers.iter().filter(outranks).count() >= STREAMS
     }
 
-    fn has_sync_before(&self, write: Option<Standing>) -> bool {
-        self.passers.iter().any(|passer| match passer {
-            Passer::Stream(_) => false,
-            Passer::End(other) => write.is_none_or(|write| other.outranks(write)),
-            Passer::Record => true,
-        })
+    fn has_sync(&self) -> bool {
+        self.passers.contains(&Passer::Sync)
     }
 
     fn allowance(&self, now: Instant) -> Duration {
@@ -116,23 +111,22 @@ impl Way {
     pub fn wait_for_turn(&self, write: Standing, began: Instant, bytes: usize) {
         if bytes > SLIGHT_BYTES {
             let left = PATIENCE.saturating_sub(began.elapsed());
-            let state = self.wait(self.state(), left, |it| it.is_outranked(write));
-            self.wait_for_syncs(state, Some(write));
+            drop(self.wait(self.state(), left, |it| it.is_outranked(write)));
+            if write == Standing::UPKEEP {
+                self.make_way(bytes);
+            }
         }
     }
 
     /// Call it before a request that has no rank, such as a read. Those share the device with all writes.
     pub fn make_way(&self, bytes: usize) {
-        if bytes > SLIGHT_BYTES {
-            self.wait_for_syncs(self.state(), None);
-        }
-    }
-
-    fn wait_for_syncs(&self, state: MutexGuard<State>, write: Option<Standing>) {
-        if state.has_sync_before(write) {
+        if bytes > SLIGHT_BYTES
+            && let state = self.state()
+            && state.has_sync()
+        {
             let start = Instant::now();
             let allowance = state.allowance(start);
-            let mut state = self.wait(state, allowance, |it| it.has_sync_before(write));
+            let mut state = self.wait(state, allowance, State::has_sync);
             state.charge(start, Instant::now());
         }
     }
@@ -173,30 +167,36 @@ mod tests {
             writes.map(|it| state.is_outranked(it)),
             [true, false, false]
         );
-        assert!(!state.has_sync_before(None));
+        assert!(!state.has_sync());
     }
 
     #[test]
     fn passers_that_are_written_off_hold_up_nothing() {
         let way = Way::default();
-        let _hung = way.pass(Passer::Record);
+        let _hung = way.pass(Passer::Sync);
         way.clear();
-        assert!(!way.state().has_sync_before(None));
+        assert!(!way.state().has_sync());
     }
 
     #[test]
-    fn a_coflows_last_sync_holds_up_reads_and_worse_writes() {
-        let mut state = State::default();
-        state.passers.push(Passer::End(standing(1, 10)));
-        let requests = [None, Some(standing(2, 20)), Some(standing(2, 5))];
-        assert_eq!(
-            requests.map(|it| state.has_sync_before(it)),
-            [true, true, false]
-        );
+    fn an_awaited_sync_holds_up_reads_and_upkeep_and_no_ranked_write() {
+        let waits = |request: fn(&Way)| {
+            let way = Way::default();
+            let _sync = way.pass(Passer::Sync);
+            request(&way);
+            way.state().account.is_some()
+        };
+        let requests: [fn(&Way); 4] = [
+            |way| way.make_way(BRIEF_BYTES),
+            |way| way.wait_for_turn(Standing::UPKEEP, Instant::now(), BRIEF_BYTES),
+            |way| way.wait_for_turn(standing(2, 20), Instant::now(), BRIEF_BYTES),
+            |way| way.make_way(SLIGHT_BYTES),
+        ];
+        assert_eq!(requests.map(waits), [true, true, false, false]);
     }
 
     #[test]
-    fn bulk_waits_only_its_share_of_the_time_however_many_writers_wait() {
+    fn requests_wait_only_their_share_of_the_time_however_many_wait() {
         let (mut state, start, write) =
             (State::default(), Instant::now(), Duration::from_millis(1));
         let (mut now, mut waited) = (start, Duration::ZERO);

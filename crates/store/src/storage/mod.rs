@@ -34,6 +34,7 @@ use crate::options::Options;
 use crate::queue::era::Era;
 use crate::queue::seat::Part;
 use crate::queue::{Queue, TIDY_PERIOD};
+use crate::read::neighbourhood::ReadsAhead;
 
 /// Free space is reported when it changes by this fraction, which the overhead's share covers.
 const REPORTED_SHARE: u64 = 256;
@@ -92,8 +93,7 @@ pub struct Storage {
     pub pool: Pool,
     /// The threads that read for others, and those that ask for the free space.
     pub readers: Errands,
-    /// Each of those that is reading ahead for nobody has a clone.
-    pub reads_ahead: Arc<()>,
+    pub reads_ahead: Arc<ReadsAhead>,
     pub gauges: Errands,
     pub stuck: Stuck,
     pub notify: Box<dyn Fn() + Send + Sync>,

@@ -8,7 +8,6 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -311,11 +310,14 @@ fn empty(
         return false;
     };
     let (volume, catalog) = (&storage.volumes[number], &mut ledger.catalog);
-    let writers = take(&mut queue.seats[number].writers);
+    let writers = queue.take_writers(number, |_| true);
     if !writers.is_empty() {
         writers.iter().for_each(|it| catalog.space.close(it.id));
         queue.commit_within(Duration::ZERO);
         storage.gauges.run(move || drop(writers));
+    }
+    if queue.seats[number].landing > 0 {
+        return false;
     }
     let left = BTreeSet::from_iter(catalog.space.in_use_on(number).into_iter().map(|it| it.0));
     let is_hung = volume.watch.is_hung();

@@ -54,8 +54,8 @@ pub fn probe(storage: &Arc<Storage>, volume: VolumeId) {
 
 fn start_afresh(storage: &Arc<Storage>, number: VolumeId) {
     let (volume, mut queue) = (&storage.volumes[number], storage.queue.lock());
-    let jobs = queue.seats[number].jobs;
-    if storage.stopped.load(Relaxed) || !volume.watch.write_off(jobs) {
+    let Seat { jobs, landing, .. } = queue.seats[number];
+    if storage.stopped.load(Relaxed) || landing > 0 || !volume.watch.write_off(jobs) {
         return;
     }
     // It takes no job until the old disk has been let go.

@@ -246,8 +246,8 @@ fn a_bad_sector_is_blamed_on_the_flow_that_lies_on_it() {
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
     let flows = [0, 1, 2].map(|index| Flow::new(1, index, 20_000));
-    flows.iter().for_each(|flow| host.append(*flow, 0..20_000));
-    host.wait_for_pieces();
+    // One by one, or two writers could put them in different segments.
+    flows.iter().for_each(|flow| host.save(*flow));
     disk.state().bad_sector = Some(30_000);
     let spans = flows.map(|flow| Span {
         key: flow.key,

@@ -1,6 +1,6 @@
 //! A disk in memory that loses power, fails syncs and fills up as unkindly as a real one may.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -105,6 +105,9 @@ pub struct State {
     /// How many writes to segments have been of zeros alone, and how many of a frame that took new blocks.
     pub zero_writes: u32,
     pub appended_frames: u32,
+    /// The blocks of files that have been written, and how many a journal's frame was the first to write.
+    written: BTreeSet<(usize, usize)>,
+    pub unwritten_journal_blocks: u32,
     /// Writes of so many bytes or more to a segment wait until syncs are next held or let go, and so many are waiting.
     pub holds_writes_from: Option<usize>,
     pub held_writes: u32,
@@ -483,6 +486,12 @@ impl File for MemoryFile {
         if is_hit(&self.name, "segment") {
             state.zero_writes += u32::from(bytes.iter().all(|byte| *byte == 0));
             state.appended_frames += u32::from(extends && bytes.starts_with(b"Tagflow1"));
+        } else {
+            for block in start / BLOCK..end / BLOCK {
+                let is_first = state.written.insert((self.number, block));
+                state.unwritten_journal_blocks +=
+                    u32::from(is_first && bytes.starts_with(b"Tagflow1"));
+            }
         }
         state.files[self.number].cached[start..end].copy_from_slice(bytes);
         Ok(())

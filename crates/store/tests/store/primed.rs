@@ -91,3 +91,17 @@ fn a_disk_that_has_no_space_for_zeros_goes_on_without_them() {
         held == 40 * 4_096 && disk.state().used() == IDLE_BYTES + held
     });
 }
+
+#[test]
+fn a_growing_journal_is_written_over_zeros_and_keeps_every_record() {
+    let disk = MemoryDisk::device();
+    let mut host = Host::on(&disk, Options::default());
+    let value = |number: u64| small(0).bytes(number..number + 1_000);
+    (0..300).for_each(|number| host.set(&format!("{number:03}"), Some(&value(number))));
+    assert!(disk.state().used() > 4 * IDLE_BYTES);
+    assert_eq!(disk.state().unwritten_journal_blocks, 0);
+    drop(host);
+    disk.cut_power(&mut fastrand::Rng::with_seed(1));
+    let records = Host::on(&disk, Options::default()).found.records;
+    assert!(records.into_iter().map(|it| it.1).eq((0..300).map(value)));
+}
