@@ -13,6 +13,8 @@ pub enum Endpoint {
     Unix(PathBuf),
     /// `host:port`.
     Tcp(String),
+    /// The same with TLS. The system's authorities are trusted, or those in `$SSL_CERT_FILE`.
+    Tls(String),
 }
 
 impl Endpoint {
@@ -27,14 +29,15 @@ impl Endpoint {
     }
 }
 
-/// Parses `http://host:port`, or else a socket's path.
+/// Parses `http://host:port` or `https://host:port`, or else a socket's path.
 impl FromStr for Endpoint {
     type Err = Infallible;
 
     fn from_str(text: &str) -> Result<Self, Infallible> {
-        Ok(match text.strip_prefix("http://") {
-            Some(address) => Self::Tcp(address.trim_end_matches('/').into()),
-            None => Self::Unix(text.into()),
+        Ok(match text.split_once("://") {
+            Some(("http", address)) => Self::Tcp(address.trim_end_matches('/').into()),
+            Some(("https", address)) => Self::Tls(address.trim_end_matches('/').into()),
+            _ => Self::Unix(text.into()),
         })
     }
 }
@@ -44,6 +47,7 @@ impl fmt::Display for Endpoint {
         match self {
             Self::Unix(path) => path.display().fmt(f),
             Self::Tcp(address) => write!(f, "http://{address}"),
+            Self::Tls(address) => write!(f, "https://{address}"),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What the daemon asks of the kernel's scheduler and of the allocator.
 
+use std::ffi::c_void;
+use std::mem::MaybeUninit;
 use std::num::NonZero;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,12 +57,24 @@ pub fn free_in_small_steps() {
 
 /// Returns a buffer's whole pages to the system. They read as zeros afterwards.
 pub fn release(buffer: &mut [u8]) {
+    let (start, bytes) = whole_pages(buffer);
+    // SAFETY: the pages lie within an exclusive borrow, and any bytes are valid there.
+    let _ = unsafe { rustix::mm::madvise(start, bytes, rustix::mm::Advice::LinuxDontNeed) };
+}
+
+/// For a buffer that is about to be filled. A fault for each small page takes longer than copying into it.
+pub fn prefer_huge_pages(buffer: &mut [MaybeUninit<u8>]) {
+    let (start, bytes) = whole_pages(buffer);
+    // SAFETY: the pages lie within an exclusive borrow, and the advice changes no byte.
+    let _ = unsafe { rustix::mm::madvise(start, bytes, rustix::mm::Advice::LinuxHugepage) };
+}
+
+/// `T` is a byte.
+fn whole_pages<T>(buffer: &mut [T]) -> (*mut c_void, usize) {
     let page = rustix::param::page_size();
     let skipped = buffer.as_ptr().align_offset(page).min(buffer.len());
     let rest = &mut buffer[skipped..];
-    let (start, bytes) = (rest.as_mut_ptr().cast(), rest.len() / page * page);
-    // SAFETY: the pages lie within an exclusive borrow, and any bytes are valid there.
-    let _ = unsafe { rustix::mm::madvise(start, bytes, rustix::mm::Advice::LinuxDontNeed) };
+    (rest.as_mut_ptr().cast(), rest.len() / page * page)
 }
 
 /// Call it before work that takes up to `bytes`. Each thread has a heap of its own, and cannot use what

@@ -73,9 +73,9 @@ struct Start {
     /// How many hosts to run
     #[arg(long, value_name = "N", default_value_t = 4)]
     hosts: HostId,
-    /// How many more may have joined at any one time
-    #[arg(long, value_name = "N", default_value_t = 1_024)]
-    room: HostId,
+    /// How many more may have joined at any one time [default: 1024, or as many as `ulimit -Hn` allows]
+    #[arg(long, value_name = "N")]
+    room: Option<HostId>,
     /// Each host's rate in each direction
     #[arg(long, value_name = "GBPS", default_value_t = 1.0)]
     link_gbps: f64,
@@ -158,11 +158,13 @@ pub fn run(Args { name, command }: Args) -> Result<()> {
 }
 
 fn start(name: &str, args: Start) -> Result<()> {
+    const USUAL_ROOM: HostId = 1_024;
+    let spare_ports = cluster::most_ports().saturating_sub(args.hosts);
     let cluster = Cluster::start(Options {
         name: Some(name.to_owned()),
         policy: args.policy,
         roots: args.roots,
-        room: args.room,
+        room: args.room.unwrap_or(spare_ports.min(USUAL_ROOM)),
         ..args.cluster.options(args.hosts, args.link_gbps)
     })?;
     describe(&cluster);

@@ -81,7 +81,8 @@ pub fn failed(error: io::Error) -> anyhow::Error {
 
 /// Text that may hold a user's file names, with nothing in it that a terminal would act on.
 pub fn plain(text: &str) -> String {
-    let escape = |c: char| match c.is_control() && c != '\n' {
+    let turns_text = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let escape = |c: char| match (c.is_control() && c != '\n') || turns_text(c) {
         true => c.escape_default().collect(),
         false => c.to_string(),
     };

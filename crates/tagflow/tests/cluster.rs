@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use serde_json::{Value, json};
 use tagflow_api::{Flow, FlowId, State, Submission, new_id};
 use tagflow_lab::cluster::{Cluster, Options, Span};
@@ -129,6 +129,29 @@ fn a_failed_start_names_its_cause_and_leaves_nothing() {
     let refusal = name.run("start --set link.gpbs=1").unwrap_err();
     assert!(refusal.contains("unknown field `gpbs`"), "{refusal}");
     assert!(name.run("stop").unwrap().contains("not running"));
+}
+
+#[test]
+fn a_hard_limit_of_1024_open_files_leaves_less_room_and_refuses_more() {
+    let name = Name::new("files");
+    let start = |args| {
+        let (current, maximum) = (Some(1_024), Some(1_024));
+        let limit = move || Ok(setrlimit(Resource::Nofile, Rlimit { current, maximum })?);
+        let mut command = name.command(args);
+        // SAFETY: between fork and exec the closure makes one system call and allocates nothing.
+        let output = unsafe { command.pre_exec(limit) }.output().unwrap();
+        (output.status, String::from_utf8(output.stderr).unwrap())
+    };
+    let (status, refusal) = start("start --room 1024");
+    assert!(
+        !status.success() && refusal.contains("ulimit -Hn"),
+        "{refusal}"
+    );
+    let (status, errors) = start("start --hosts 4 --fabric-threads 16");
+    assert!(status.success(), "{errors}");
+    name.run("join 1").unwrap();
+    let hosts = &name.status()["processes"]["hosts"];
+    assert!(hosts["4"]["running"].is_object(), "{hosts}");
 }
 
 #[tokio::test]

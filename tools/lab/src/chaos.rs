@@ -115,11 +115,16 @@ fn apply(cluster: &Cluster, fault: &Fault, rng: &mut Rng) -> Result<()> {
                 Disk::Empty => disk.erase()?,
                 Disk::Corrupt => disk.corrupt(rng, FLIPS_PER_FILE)?,
             }
+            if !disk.has_journal()? {
+                disk.switches()?.spare_next_sync()?;
+            }
             cluster.begin_restart(host)
         }
         Fault::Snapshot(host) => cluster.snapshot_disk(host),
         Fault::Pause(host) => cluster.pause(host),
         Fault::Resume(host) => cluster.resume(host),
+        // A daemon whose only disk takes no first journal rightly refuses to start, and nothing here starts it again.
+        Fault::FailSync(host) if !cluster.disk(host).has_journal()? => Ok(()),
         Fault::FailSync(host) => Ok(cluster.disk(host).switches()?.fail_next_sync()?),
         Fault::FillDisk(host) => Ok(cluster.disk(host).switches()?.set_full(true)?),
         Fault::FreeDisk(host) => Ok(cluster.disk(host).switches()?.set_full(false)?),

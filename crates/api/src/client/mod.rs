@@ -6,6 +6,7 @@ mod operator;
 mod reads;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -24,11 +25,12 @@ const WORKING_ATTEMPT: Duration = Duration::from_secs(1);
 /// What a proxy answers for a daemon that it cannot reach.
 const GATEWAY_STATUSES: [u16; 3] = [502, 503, 504];
 
-/// Making a client opens nothing, and clones share their connections, so one process can hold
+/// Making a client opens no connection, and clones share their connections, so one process can hold
 /// thousands. Calls need a Tokio runtime with I/O and time enabled.
 #[derive(Clone)]
 pub struct Client {
-    http: reqwest::Client,
+    /// It fails only if the system trusts no authority.
+    http: Result<reqwest::Client, Arc<reqwest::Error>>,
     endpoint: Endpoint,
     key: Option<String>,
     token: Option<String>,
@@ -52,11 +54,11 @@ impl Client {
         if let Endpoint::Unix(path) = &endpoint {
             http = http.unix_socket(path.as_path());
         }
-        let http = http
-            .build()
-            .expect("a client without TLS needs no resources");
+        if !matches!(endpoint, Endpoint::Tls(_)) {
+            http = http.tls_certs_only([]);
+        }
         Self {
-            http,
+            http: http.build().map_err(Arc::new),
             endpoint,
             key: None,
             token: None,
@@ -305,13 +307,12 @@ impl Client {
         path: &str,
         body: Option<Bytes>,
     ) -> Result<reqwest::Response, Error> {
-        let authority = match &self.endpoint {
-            Endpoint::Unix(_) => "localhost",
-            Endpoint::Tcp(address) => address,
+        let url = match &self.endpoint {
+            Endpoint::Unix(_) => format!("http://localhost{path}"),
+            remote => format!("{remote}{path}"),
         };
-        let mut request = self
-            .http
-            .request(method, format!("http://{authority}{path}"));
+        let http = (self.http.as_ref()).map_err(|error| self.endpoint.unreachable(error))?;
+        let mut request = http.request(method, url);
         if let Some(key) = &self.key {
             request = request.header(KEY_HEADER, key.as_bytes());
         }

@@ -1,5 +1,6 @@
 //! A host's configuration: one TOML file, the host's private key, and a host list or a token.
 
+mod certificate;
 mod directories;
 pub(crate) mod files;
 pub mod founder;
@@ -151,6 +152,12 @@ pub struct Api {
     pub socket: PathBuf,
     /// A TCP listener, whose callers need a tenant's token.
     pub listen: Option<SocketAddr>,
+    /// Its chain of certificates and its key, in PEM.
+    pub tls_cert_file: Option<PathBuf>,
+    pub tls_key_file: Option<PathBuf>,
+    /// Whether it may go without them on an address other than loopback.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub plain: bool,
     /// Whether callers from outside the daemon's PID namespace need a token, whatever their user.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub contained: bool,
@@ -161,6 +168,9 @@ impl Default for Api {
         Self {
             socket: "api.sock".into(),
             listen: None,
+            tls_cert_file: None,
+            tls_key_file: None,
+            plain: false,
             contained: false,
         }
     }
@@ -287,7 +297,8 @@ impl Config {
         let base = path.parent().unwrap_or(&path);
         let of_join =
             (config.join.iter_mut()).flat_map(|it| [&mut it.token_file, &mut it.rack_file]);
-        let optional = of_join.chain([&mut config.hosts_file]).flatten();
+        let of_api = [&mut config.api.tls_cert_file, &mut config.api.tls_key_file];
+        let optional = (of_join.chain(of_api).chain([&mut config.hosts_file])).flatten();
         let fixed = optional.chain([&mut config.key_file, &mut config.api.socket]);
         let narrowed = config
             .tenants
@@ -348,7 +359,17 @@ impl Config {
             self.api.listen.is_none() || !tokens.is_empty(),
             "api.listen is set, but no tenant has a token to call it with"
         );
-        Ok(())
+        self.api.check()
+    }
+
+    /// The files with secrets that a reload reads again, and that may so be replaced.
+    pub(crate) fn replaceable_secrets(&self) -> Vec<&Path> {
+        let token_file = self.join.as_ref().and_then(|it| it.token_file.as_deref());
+        Vec::from_iter(
+            token_file
+                .into_iter()
+                .chain(self.api.tls_key_file.as_deref()),
+        )
     }
 
     /// The control plane's part.
@@ -419,6 +440,15 @@ mod tests {
             ),
             ("[join]\nseeds = ['a']\ntoken = 'b'", "set either both of"),
             ("[api]\nlisten = '127.0.0.1:1'", "api.listen is set, but"),
+            (
+                "[api]\nlisten = '0.0.0.0:1'\n[[tenants]]\nname='a'\ntoken='0123456789abcdef'",
+                "api.listen would carry tokens",
+            ),
+            ("[api]\ntls_key_file = 'k'", "set both of api.tls_cert_file"),
+            (
+                "[api]\ntls_key_file = 'k'\ntls_cert_file = 'c'\nplain = true",
+                "api.plain is set beside",
+            ),
         ] {
             let message = refusal(rest);
             assert!(message.starts_with(expected), "{message}");

@@ -72,8 +72,12 @@ impl DiskHealth {
 
     /// Other programs use the disks too, so this also passes on their space.
     pub fn look(&mut self, now: Nanos, plane: &mut Plane, store: &Store, host_timeout: Nanos) {
+        // Only a host that was idle holds its work up for fresh figures.
+        let stats = match now < self.next_look + LOOK_PERIOD {
+            true => store.latest_stats(),
+            false => store.stats(),
+        };
         self.next_look = now + LOOK_PERIOD;
-        let stats = store.stats();
         plane.handle_disk_capacity(now, store.capacity_bytes());
         plane.handle_disk_reserve(now, stats.reserve_bytes);
         plane.handle_free_space(now, stats.free_bytes);

@@ -16,8 +16,6 @@ use crate::net::Progress;
 const LEAST_COST: u64 = 16 << 10;
 /// One sender is awake for so many loads in the queue. With fewer, each would sleep more often.
 const LOADS_PER_SENDER: u64 = 2;
-/// A sender that keeps its core sends at least so much in one span of patience.
-const BYTES_PER_PATIENCE: u64 = 256 << 10;
 /// Senders that have taken nothing for so long may all hang in their sources.
 const STUCK: Nanos = 20 * MILLISECOND;
 
@@ -54,7 +52,7 @@ pub struct Errands {
     moved_at: Nanos,
     /// Each sender's load, oldest first.
     in_hand: Vec<(usize, Nanos, Arc<[Errand]>)>,
-    /// A load that has been in hand for so long is taken over.
+    /// A load of which nothing has left for so long is taken over.
     abandoned_after: Nanos,
     crew: Crew,
     /// These bytes may have left twice.
@@ -71,10 +69,15 @@ impl Errands {
             is_full: false,
             moved_at: 0,
             in_hand: Vec::new(),
-            abandoned_after: 2 * patience * load.div_ceil(BYTES_PER_PATIENCE),
+            abandoned_after: 2 * patience,
             crew: Crew::new(senders, patience),
             bytes_taken_over: 0,
         }
+    }
+
+    /// A long burst counts as one load, since it has work for only one sender.
+    fn cost_of(&self, burst: &Burst) -> u64 {
+        cost_of(burst).min(self.load)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -103,14 +106,14 @@ impl Errands {
         let flow = |it: &Burst| (it.to, it.cargo.first());
         let stays_ahead = |(_, it): &(_, Burst)| it.rank <= burst.rank || flow(it) == flow(&burst);
         let place = (self.queue.iter().rposition(stays_ahead)).map_or(0, |at| at + 1);
-        self.cost += cost_of(&burst);
+        self.cost += self.cost_of(&burst);
         self.is_full |= self.room() == 0;
         self.queue.insert(place, (now, burst));
     }
 
     fn pop(&mut self, now: Nanos) -> Option<Burst> {
         let (came_at, mut burst) = self.queue.pop_front()?;
-        self.cost -= cost_of(&burst);
+        self.cost -= self.cost_of(&burst);
         self.is_full &= self.cost > self.most_cost / 2;
         // The receiver would take a wait that it is not told of for a queue in the network.
         if let Some(news) = &mut burst.header.news {
@@ -124,14 +127,18 @@ impl Errands {
         Vec::from_iter(std::iter::from_fn(|| self.pop(now)))
     }
 
-    fn has_abandoned(&self, now: Nanos) -> bool {
-        (self.in_hand.first()).is_some_and(|held| held.1 + self.abandoned_after <= now)
+    /// The place of a load whose sender must have lost its core.
+    fn abandoned(&self, now: Nanos) -> Option<usize> {
+        let is_old = |at: Nanos| at + self.abandoned_after <= now;
+        self.in_hand.iter().position(|(_, taken_at, load)| {
+            is_old(*taken_at) && load.iter().all(|it| is_old(it.progress.sent_at()))
+        })
     }
 
     /// The senders that the caller must wake.
     pub fn call(&mut self, now: Nanos) -> Vec<usize> {
         let wanted = self.cost.div_ceil(self.load * LOADS_PER_SENDER) as usize;
-        let wanted = wanted.max(self.has_abandoned(now).into());
+        let wanted = wanted.max(self.abandoned(now).is_some().into());
         Vec::from_iter((self.crew.at_work(now)..wanted).map_while(|_| self.crew.call(now)))
     }
 
@@ -140,8 +147,8 @@ impl Errands {
     pub fn next_load(&mut self, sender: usize, now: Nanos) -> Option<Arc<[Errand]>> {
         self.in_hand.retain(|held| held.0 != sender);
         let (mut load, mut cost) = (Vec::new(), 0);
-        if self.has_abandoned(now) {
-            for errand in self.in_hand.remove(0).2.iter() {
+        if let Some(at) = self.abandoned(now) {
+            for errand in self.in_hand.remove(at).2.iter() {
                 if let Some(rest) = errand.progress.take_over(errand.burst.clone()) {
                     self.bytes_taken_over += u64::from(rest.length);
                     cost += cost_of(&rest);
@@ -249,6 +256,18 @@ mod tests {
         assert_eq!(next(&mut errands, 0, overdue), [(2, 0)]);
         assert_eq!(next(&mut errands, 2, overdue), []);
         assert_eq!(errands.bytes_taken_over, u64::from(LOAD));
+    }
+
+    #[test]
+    fn a_long_burst_is_one_senders_for_as_long_as_its_bytes_keep_leaving() {
+        let mut errands = queued([]);
+        errands.push(0, burst(1, 0, 3 * LOAD));
+        assert_eq!(errands.call(0), [0]);
+        let load = errands.next_load(0, 0).unwrap();
+        load[0].progress.note(PATIENCE, LOAD);
+        assert_eq!(next(&mut errands, 1, 3 * PATIENCE - 1), []);
+        assert_eq!(next(&mut errands, 1, 3 * PATIENCE), [(1, 0)]);
+        assert_eq!(errands.bytes_taken_over, 2 * u64::from(LOAD));
     }
 
     #[test]

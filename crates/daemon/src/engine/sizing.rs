@@ -146,7 +146,12 @@ impl Sizing {
     }
 }
 
-pub fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {
+pub fn transport_for(
+    link: &Link,
+    sockets: &Sockets,
+    address: SocketAddr,
+    realtime: bool,
+) -> transport::Config {
     let datagram_bytes = Sockets::datagram_bytes(link.datagram_bytes);
     let mut config = transport::Config::new(link.policy, link.bytes_per_s(), datagram_bytes);
     config.as_next_version = link.as_next_version;
@@ -155,6 +160,12 @@ pub fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> tra
     let payload = config.payload_bytes();
     let fitting = (sockets.receive_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / payload;
     config.burst_bytes = config.burst_bytes.min(config.bytes_of(fitting));
+    // With no offload, one thread would take too long over a long burst. With real-time priority cores are not
+    // the limit, and stages end sooner if several share a grant: `journal/long-bursts.md`.
+    config.bursts_joined = match sockets.has_offload() && !realtime {
+        true => (config.bytes_of(fitting) / config.burst_bytes).min(config.bursts_joined),
+        false => 1,
+    };
     let bursts = (sockets.data_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / config.burst_bytes;
     config.quantum_bytes = config.quantum_bytes.min(bursts.max(1) * config.burst_bytes);
     if link.relay.is_none() {

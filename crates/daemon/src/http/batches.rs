@@ -14,6 +14,7 @@ use super::crowds::{Kind, in_brief_turn};
 use super::extract::{Path, Query, require_version_7};
 use super::host::long_answer;
 use super::lease::announce;
+use super::listed::Manifest;
 use super::patience::{Patience, Until, wait_or_else};
 use super::problem::problem;
 use super::upload::Upload;
@@ -84,7 +85,7 @@ pub async fn add(
         known: query.known,
         allow_unbound: query.allow_unbound,
     };
-    let convert = move |batch| addition(number, attempt, batch, (key, user));
+    let convert = move |batch: Manifest<_>| addition(number, attempt, batch, (key, user));
     let _announced = announce(&app, id, &caller, &body);
     let (call, parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
     let turn = app.crowds.turn(id, &caller, Kind::Batch).await?;
@@ -95,10 +96,10 @@ pub async fn add(
 pub fn addition(
     number: u32,
     Attempt { task }: Attempt,
-    batch: api::Batch,
+    batch: impl Into<Manifest<api::Batch>>,
     (key, user): ([u8; 16], Option<u32>),
 ) -> Result<Call, Refusal> {
-    let mut batch = convert::batch(batch)?;
+    let mut batch = convert::batch(batch.into())?;
     convert::limit(&mut batch, key, user);
     let call = match task {
         Some(task) => Call::Attempt {
@@ -160,7 +161,9 @@ pub async fn follow(
             }),
         )
     };
-    let Response::Batches(news) = wait_or_else(wait_ms, ask(true, watch), ask(false, None)).await?
+    let crowd = (&app.crowds, id, &caller);
+    let Response::Batches(news) =
+        wait_or_else(crowd, wait_ms, ask(true, watch), ask(false, None)).await?
     else {
         return Err(Refusal::stopping());
     };

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use axum::extract::FromRequestParts;
@@ -70,6 +70,7 @@ struct Place {
     socket: OnceLock<Weak<OwnedFd>>,
     /// Of the lease, if the latest call is a read.
     renewal: Mutex<Option<Renewal>>,
+    is_wide: AtomicBool,
     bulk_calls: AtomicUsize,
     long_calls: AtomicUsize,
     calls_apart: AtomicUsize,
@@ -139,6 +140,7 @@ impl Connections {
             client: Mutex::new(client),
             socket: OnceLock::new(),
             renewal: Mutex::default(),
+            is_wide: AtomicBool::new(false),
             bulk_calls: AtomicUsize::new(0),
             long_calls: AtomicUsize::new(0),
             calls_apart: AtomicUsize::new(0),
@@ -261,6 +263,15 @@ impl Connection {
 
     pub fn is_bulk(&self) -> bool {
         self.0.bulk_calls.load(Relaxed) > 0
+    }
+
+    /// Has the socket read in large steps. It is closed after this call, since it would keep the large buffer.
+    pub fn widen(&self) {
+        self.0.is_wide.store(true, Relaxed);
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.0.is_wide.load(Relaxed)
     }
 
     /// Leaves the raised thread, until the result is dropped.

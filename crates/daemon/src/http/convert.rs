@@ -11,6 +11,7 @@ use tagflow_protocol::{CoflowId, Run, Ticket};
 
 use super::Refusal;
 use super::kept::BYTES_PREFIX;
+use super::listed::Manifest;
 use super::problem::problem;
 
 fn bad(message: impl Into<String>) -> Refusal {
@@ -18,7 +19,9 @@ fn bad(message: impl Into<String>) -> Refusal {
 }
 
 /// Also gives the label.
-pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal> {
+pub fn submission(
+    Manifest { listed, rest }: Manifest<api::Submission>,
+) -> Result<(Call, String), Refusal> {
     let api::Submission {
         flows,
         shuffles,
@@ -30,7 +33,7 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
         await_senders: _,
         copies,
         independent,
-    } = submission;
+    } = rest;
     if independent && !open {
         return Err(bad("independent needs open"));
     } else if independent && copies > Some(1) {
@@ -42,7 +45,7 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
             "a label is at most {most} bytes, with no control characters"
         )));
     }
-    let whole = match (open, flows.is_empty() && shuffles.is_empty()) {
+    let whole = match (open, listed.count() + flows.len() + shuffles.len() == 0) {
         (true, true) => None,
         (true, false) => {
             return Err(bad(
@@ -54,7 +57,10 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
                 "the manifest has no flows or shuffles, and is not open",
             ));
         }
-        (false, false) => Some(batch(api::Batch { flows, shuffles })?),
+        (false, false) => {
+            let rest = api::Batch { flows, shuffles };
+            Some(batch(Manifest { listed, rest })?)
+        }
     };
     let estimate = estimate.map(|estimate| Estimate {
         total_bytes: estimate.total_bytes,
@@ -68,20 +74,17 @@ pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal
     Ok((call, label))
 }
 
-pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
+pub fn batch(Manifest { mut listed, rest }: Manifest<api::Batch>) -> Result<Batch, Refusal> {
+    rest.flows.into_iter().for_each(|flow| listed.push(flow));
     // Each sender is about to get a copy of its shuffle's partitions.
     let pairs = |it: &api::Shuffle| it.senders.len() * it.receivers.len();
-    let count = batch.flows.len() + batch.shuffles.iter().map(pairs).sum::<usize>();
+    let count = listed.count() + rest.shuffles.iter().map(pairs).sum::<usize>();
     if count as u64 > MAX_FLOWS {
         let message = format!("the batch has {count} flows, and the limit is {MAX_FLOWS}");
         return Err(Refusal::new(api::Code::TooLarge, message));
     }
-    let mut groups = Vec::with_capacity(batch.flows.len() + batch.shuffles.len());
-    let paths = &mut Paths::default();
-    for (at, one) in batch.flows.into_iter().enumerate() {
-        groups.push(flow(one, paths).map_err(|cause| bad(format!("flows[{at}]: {cause}")))?);
-    }
-    for (at, one) in batch.shuffles.into_iter().enumerate() {
+    let mut groups = listed.into_groups().map_err(bad)?;
+    for (at, one) in rest.shuffles.into_iter().enumerate() {
         groups.push(shuffle(one).map_err(|cause| bad(format!("shuffles[{at}].{cause}")))?);
     }
     Ok(Batch { groups })
@@ -89,7 +92,7 @@ pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
 
 /// Lets extents that follow each other in a manifest share their path.
 #[derive(Default)]
-struct Paths(Arc<str>);
+pub struct Paths(Arc<str>);
 
 impl Paths {
     fn share(&mut self, path: &str) -> Arc<str> {
@@ -123,7 +126,7 @@ pub fn limit_flows(source: &mut Source, key: [u8; 16]) {
     }
 }
 
-fn flow(flow: api::Flow, paths: &mut Paths) -> Result<Group, &'static str> {
+pub fn flow(flow: api::Flow, paths: &mut Paths) -> Result<Group, &'static str> {
     let source = match (flow.slices, &flow.path, &flow.extents, flow.crc32c) {
         (None, ..) => extents(flow.path, flow.extents, flow.crc32c, paths)?,
         (

@@ -13,6 +13,8 @@ use tokio::time::timeout;
 use super::Refusal;
 
 const MOST_CALLS: usize = 128;
+/// Waits that began together end together, and other coflows' calls queue behind those that have their turns.
+const MOST_ENDING_WAITS: usize = 16;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// A batch that takes longer is waiting for its senders, which costs its steward nothing. It is under
 /// [`LONGEST_WAIT`], so the next in line is not refused. At 100 ms a flood outran it, and none was refused.
@@ -22,6 +24,8 @@ const BRIEF_TURN: Duration = Duration::from_millis(400);
 pub enum Kind {
     Status,
     Batch,
+    /// The call that ends a wait. One that gets no turn goes on without.
+    EndOfWait,
 }
 
 /// Callers are told apart, so that one with no right to the coflow cannot crowd out its owner.
@@ -52,9 +56,13 @@ impl Crowds {
         if all.len() == all.capacity() {
             all.retain(|_, turns| turns.strong_count() > 0);
         }
+        let most = match crowd.1 {
+            Kind::Status | Kind::Batch => MOST_CALLS,
+            Kind::EndOfWait => MOST_ENDING_WAITS,
+        };
         let known = all.entry(crowd).or_default();
         known.upgrade().unwrap_or_else(|| {
-            let turns = Arc::new(Semaphore::new(MOST_CALLS));
+            let turns = Arc::new(Semaphore::new(most));
             *known = Arc::downgrade(&turns);
             turns
         })

@@ -21,9 +21,11 @@ use rustix::net::{SocketAddrAny, SocketFlags, acceptfrom_with, sockopt};
 use rustix::process::{Resource, getrlimit};
 use tagflow_api::Code;
 use tagflow_protocol::request::Lapse;
-use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
 use super::auth::tenant_of;
 use super::connections::{ApiThread, Connections};
@@ -208,12 +210,19 @@ async fn serve(
             }
         };
         let tenant = tenant_of(&app.engine.config().tenants, origin);
+        let tls = match origin {
+            Origin::Tcp(_) => app.certificate.lock().unwrap().clone(),
+            Origin::Socket { .. } => None,
+        };
         let Some((connection, closed)) = connections.admit(tenant.as_deref(), origin) else {
-            turn_away(socket);
+            // A client of TLS could not read the reason, and repeats its call all the same.
+            if tls.is_none() {
+                turn_away(socket);
+            }
             continue;
         };
         let stream = Stream::new(socket, connection.clone());
-        let (ending, stream) = (stream.ending(), TokioIo::new(stream));
+        let (ending, http) = (stream.ending(), http.clone());
         let gone = vanished(connection.socket());
         let (router, served) = (TowerToHyperService::new(router.clone()), connection.clone());
         let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
@@ -224,10 +233,12 @@ async fn serve(
             let connection = connection.clone();
             router.call(request).map_ok(move |mut answer| {
                 connection.note_answer(answer.extensions().get() == Some(&Code::Overloaded));
-                if !answer.status().is_success() {
+                let is_success = answer.status().is_success();
+                if !is_success {
                     // A refused read leaves its client no bytes to take.
                     connection.loosen_hold(Lapse::Never);
-                } else if connection.must_close_after_read() {
+                }
+                if connection.is_wide() || is_success && connection.must_close_after_read() {
                     let close = HeaderValue::from_static("close");
                     answer.headers_mut().insert(CONNECTION, close);
                 }
@@ -235,9 +246,12 @@ async fn serve(
             })
         });
         // When the client goes, its call's future is dropped, and that abandons the call.
-        let serving = http.serve_connection(stream, service);
         let serving = async move {
-            let result = serving.await;
+            let result = async {
+                let stream = TokioIo::new(secure(stream, tls).await?);
+                anyhow::Ok(http.serve_connection(stream, service).await?)
+            };
+            let result = result.await;
             ending.close(result.is_ok()).await;
             result
         };
@@ -256,6 +270,18 @@ async fn serve(
             .clone()
             .serve(served, serving, ApiThread::Raised);
     }
+}
+
+trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+async fn secure(stream: Stream, tls: Option<Arc<rustls::ServerConfig>>) -> Result<Box<dyn Duplex>> {
+    let Some(tls) = tls else {
+        return Ok(Box::new(stream));
+    };
+    let handshake = Box::pin(TlsAcceptor::from(tls).accept(stream));
+    Ok(Box::new(timeout(TCP_IDLE, handshake).await??))
 }
 
 /// Answers without waiting for the request, which would hold a descriptor.

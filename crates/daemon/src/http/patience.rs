@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use serde::Deserialize;
-use tagflow_api::{Code, limits};
-use tagflow_protocol::request::{Call, Trouble, Troubles};
+use tagflow_api::{Code, CoflowId, limits};
+use tagflow_protocol::request::{Call, Caller, Trouble, Troubles};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Refusal;
+use super::crowds::{Crowds, Kind};
 
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -65,8 +66,9 @@ impl Patience {
     }
 }
 
-/// Gives the answer to `wait`, or after `wait_ms` that to `now`.
+/// Gives the answer to `wait`, or after `wait_ms` that to `now`, which is asked in its turn.
 pub async fn wait_or_else<T>(
+    (crowds, id, caller): (&Crowds, CoflowId, &Caller),
     wait_ms: u64,
     wait: impl Future<Output = T>,
     now: impl Future<Output = T>,
@@ -76,6 +78,7 @@ pub async fn wait_or_else<T>(
     }
     let progress = async {
         tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+        let _turn = crowds.turn(id, caller, Kind::EndOfWait).await;
         now.await
     };
     // The wait goes on beside the other call. On a slow cluster its answer may be nearly here.
@@ -93,4 +96,31 @@ fn troubles(list: &str) -> Option<Troubles> {
         _ => None,
     };
     list.split_terminator(',').map(trouble).collect()
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn waits_that_end_together_ask_a_few_at_a_time_and_all_ask_soon_if_none_is_answered() {
+    use std::future::pending;
+
+    use tokio::time::{Instant, sleep};
+
+    for (answer_ms, last_asks_at) in [(1, 1_010..1_100), (60_000, 1_500..1_510)] {
+        let (crowds, caller, began) = (Crowds::default(), Caller::default(), Instant::now());
+        let wait = |_| {
+            wait_or_else(
+                (&crowds, CoflowId::nil(), &caller),
+                1_000,
+                pending(),
+                async {
+                    let asked_ms = began.elapsed().as_millis();
+                    sleep(Duration::from_millis(answer_ms)).await;
+                    asked_ms
+                },
+            )
+        };
+        let asked = futures_util::future::join_all((0..320).map(wait)).await;
+        assert_eq!(asked.iter().filter(|&&ms| ms == 1_000).count(), 16);
+        assert!(last_asks_at.contains(asked.iter().max().unwrap()));
+    }
 }

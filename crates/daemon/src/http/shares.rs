@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 
 use super::origin::Origin;
 
@@ -64,7 +65,7 @@ impl Holdings {
 
     pub fn add(&mut self, client: Client, amount: usize) {
         self.total += amount;
-        for group in client.0 {
+        for group in client.0.into_iter().filter(|_| amount > 0) {
             *self.groups.entry(group).or_default() += amount;
         }
     }
@@ -86,6 +87,7 @@ impl Holdings {
 pub struct Budget {
     size: usize,
     holdings: Arc<Mutex<Holdings>>,
+    freed: Arc<Notify>,
 }
 
 /// Part of a budget, which goes back when this is dropped.
@@ -97,8 +99,12 @@ pub struct Allotment {
 
 impl Budget {
     pub fn new(size: usize) -> Self {
-        let holdings = Arc::default();
-        Self { size, holdings }
+        let (holdings, freed) = Default::default();
+        Self {
+            size,
+            holdings,
+            freed,
+        }
     }
 
     /// A share of nothing, to be grown.
@@ -114,6 +120,18 @@ impl Budget {
         let mut share = self.share(client);
         share.try_grow(amount).then_some(share)
     }
+
+    /// Waits until it fits. Those that wait have no order, so a large one may wait for ever.
+    pub async fn take(&self, client: Client, amount: usize) -> Allotment {
+        let mut share = self.share(client);
+        loop {
+            let freed = self.freed.notified();
+            if share.try_grow(amount) {
+                return share;
+            }
+            freed.await;
+        }
+    }
 }
 
 impl Allotment {
@@ -128,12 +146,20 @@ impl Allotment {
         }
         fits
     }
+
+    pub fn shrink_to(&mut self, amount: usize) {
+        let spare = self.amount.saturating_sub(amount);
+        if spare > 0 {
+            self.amount -= spare;
+            (self.budget.holdings.lock().unwrap()).remove(self.client, spare);
+            self.budget.freed.notify_waiters();
+        }
+    }
 }
 
 impl Drop for Allotment {
     fn drop(&mut self) {
-        let mut holdings = self.budget.holdings.lock().unwrap();
-        holdings.remove(self.client, self.amount);
+        self.shrink_to(0);
     }
 }
 

@@ -21,10 +21,10 @@ use tagflow_protocol::Nanos;
 use tokio::sync::{Mutex as FairMutex, MutexGuard, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Refusal;
 use super::connections::Connection;
 use super::shares::{Allotment, Budget, Client, Group};
 use super::threads::Threads;
+use super::{Refusal, pool};
 use crate::clock::Awake;
 use crate::engine::Parsed;
 
@@ -38,6 +38,8 @@ const OBJECT_BYTES: usize = 160;
 const STRING_BYTES: usize = 48;
 /// In place of an object and its keys. One flow's extents cannot be split among batches.
 const EXTENT_BYTES: usize = 96;
+/// Raw bytes of this size are worth [a connection of their own](Connection::widen).
+const WIDE_BODY_BYTES: usize = 1 << 20;
 const UPLOAD_TIME: Duration = Duration::from_secs(30);
 /// While others wait for room, an upload that holds some may fall this far behind this rate.
 const SLACK: Duration = Duration::from_secs(1);
@@ -55,6 +57,36 @@ impl Upload {
             .size_hint()
             .upper()
             .is_none_or(|most| most > FREE_BYTES as u64)
+    }
+
+    /// The most bytes that [`Self::bytes`] can give.
+    pub fn most_bytes(&self) -> usize {
+        let most = self.0.size_hint().upper().unwrap_or(u64::MAX);
+        // Of one that is too large, nothing is taken.
+        match self.0.size_hint().lower() > limits::BODY_BYTES as u64 {
+            true => 0,
+            false => most.min(limits::BODY_BYTES as u64) as usize,
+        }
+    }
+
+    /// Reads the body as it is, into room that the caller has taken, and for which so many others are `waiting`.
+    pub async fn bytes(self, waiting: &AtomicUsize) -> Result<Vec<u8>, Refusal> {
+        let mut bytes = Vec::with_capacity(self.most_bytes());
+        let Self(mut body, connection) = self;
+        let _long = connection.begin_long();
+        if bytes.capacity() >= WIDE_BODY_BYTES {
+            connection.widen();
+            crate::tuning::prefer_huge_pages(bytes.spare_capacity_mut());
+        }
+        let received = async {
+            let (mut pace, holds_room) = (Pace::new(waiting), bytes.capacity() > FREE_BYTES);
+            while let Some(data) = pace.next(&mut body, bytes.len(), holds_room).await? {
+                bytes.extend_from_slice(&data);
+            }
+            Ok(bytes)
+        };
+        let received = received.await;
+        discard_if_too_large(&mut body, received).await
     }
 }
 
@@ -154,30 +186,13 @@ impl Uploads {
         parsed.map_err(|_| Refusal::stopping())?
     }
 
-    /// Reads a body as it is. The caller must charge for it.
-    pub async fn bytes(&self, Upload(mut body, connection): Upload) -> Result<Vec<u8>, Refusal> {
-        let _long = connection.begin_long();
-        Ok(self
-            .receive_or_discard(&mut body, connection.client())
-            .await?
-            .0)
-    }
-
     async fn receive_or_discard(
         &self,
         body: &mut Body,
         client: Client,
     ) -> Result<(Vec<u8>, BodyMemory<'_>), Refusal> {
         let received = self.receive(body, client).await;
-        if received
-            .as_ref()
-            .is_err_and(|refusal| refusal.0.code == Code::TooLarge)
-        {
-            // Clients that are still sending would see a broken pipe in place of the refusal.
-            let discard = async { while let Some(Ok(_)) = body.frame().await {} };
-            let _ = timeout(UPLOAD_TIME, discard).await;
-        }
-        received
+        discard_if_too_large(body, received).await
     }
 
     /// Charges a client for what its call keeps of a request's body, or of an answer's.
@@ -195,68 +210,18 @@ impl Uploads {
     ) -> Result<(Vec<u8>, BodyMemory<'_>), Refusal> {
         let (share, mut bytes) = (self.budget.share(client), Vec::new());
         let mut room = BodyMemory { share, spare: None };
-        // The daemon's own pause is not the client's fault.
-        let mut clock = Awake::default();
-        let mut deadline = clock.now() + UPLOAD_TIME.as_nanos() as Nanos;
-        let mut due = Instant::now() + SLACK;
-        loop {
-            if body.size_hint().lower() > (limits::BODY_BYTES - bytes.len()) as u64 {
-                return Err(too_large());
-            }
-            let holds_room = bytes.len() > FREE_BYTES;
-            let next = self.next(body, &mut clock, deadline, holds_room.then_some(due));
-            let Some(data) = next.await? else {
-                return Ok((bytes, room));
-            };
+        let mut pace = Pace::new(&self.waiting);
+        while let Some(data) = pace
+            .next(body, bytes.len(), bytes.len() > FREE_BYTES)
+            .await?
+        {
             let size = bytes.len() + data.len();
-            if size > limits::BODY_BYTES {
-                return Err(too_large());
-            }
             if size > FREE_BYTES && room.spare.is_none() && !room.share.try_grow(data.len()) {
-                let (start, awake) = (Instant::now(), clock.now());
-                room.spare = Some(self.take_spare(client).await);
-                (deadline, due) = (deadline + (clock.now() - awake), due + start.elapsed());
+                room.spare = Some(pace.excuse(self.take_spare(client)).await);
             }
             bytes.extend_from_slice(&data);
-            let earned = Duration::from_secs_f64(data.len() as f64 / LEAST_BYTES_PER_S);
-            due = (due + earned).min(Instant::now() + SLACK);
-            // An upload that trickles never waits long enough for `next` to see that it is behind.
-            if holds_room && self.is_in_the_way(due) && body.size_hint().upper() != Some(0) {
-                return Err(too_slow());
-            }
         }
-    }
-
-    /// The body's next bytes. `due` is when an upload that holds room has fallen behind.
-    async fn next(
-        &self,
-        body: &mut Body,
-        clock: &mut Awake,
-        deadline: Nanos,
-        due: Option<Instant>,
-    ) -> Result<Option<Bytes>, Refusal> {
-        loop {
-            let left = Duration::from_nanos(deadline.saturating_sub(clock.now()));
-            let wake = Instant::now() + left.min(CLOCK_CHECK);
-            let check = due.map(|due| due.max(Instant::now() + PACE_CHECK));
-            match timeout_at(wake.min(check.unwrap_or(wake)), body.frame()).await {
-                Ok(None) => return Ok(None),
-                Ok(Some(Ok(frame))) => return Ok(Some(frame.into_data().unwrap_or_default())),
-                Ok(Some(Err(error))) => {
-                    return Err(Refusal::new(Code::BadRequest, error.to_string()));
-                }
-                Err(_) if clock.now() >= deadline => {
-                    let message = format!("the body took over {UPLOAD_TIME:?} to arrive");
-                    return Err(Refusal::new(Code::BadRequest, message));
-                }
-                Err(_) if due.is_some_and(|due| self.is_in_the_way(due)) => return Err(too_slow()),
-                Err(_) => {}
-            }
-        }
-    }
-
-    fn is_in_the_way(&self, due: Instant) -> bool {
-        self.waiting.load(Relaxed) > 0 && Instant::now() > due
+        Ok((bytes, room))
     }
 
     async fn take_spare(&self, client: Client) -> MutexGuard<'_, ()> {
@@ -280,10 +245,106 @@ impl Uploads {
     }
 }
 
-struct Counted<'a>(&'a AtomicUsize);
+/// Holds one body to its limits of size and time.
+struct Pace<'a> {
+    /// The calls that wait for the kind of room that it holds.
+    waiting: &'a AtomicUsize,
+    /// The daemon's own pause is not the client's fault.
+    clock: Awake,
+    deadline: Nanos,
+    /// When it has fallen behind.
+    due: Instant,
+}
+
+impl<'a> Pace<'a> {
+    fn new(waiting: &'a AtomicUsize) -> Self {
+        let mut clock = Awake::default();
+        Self {
+            waiting,
+            deadline: clock.now() + UPLOAD_TIME.as_nanos() as Nanos,
+            clock,
+            due: Instant::now() + SLACK,
+        }
+    }
+
+    /// The body's next bytes, after `so_far`.
+    async fn next(
+        &mut self,
+        body: &mut Body,
+        so_far: usize,
+        holds_room: bool,
+    ) -> Result<Option<Bytes>, Refusal> {
+        let left = limits::BODY_BYTES - so_far;
+        if body.size_hint().lower() > left as u64 {
+            return Err(too_large());
+        }
+        let Some(data) = self.frame(body, holds_room).await? else {
+            return Ok(None);
+        };
+        if data.len() > left {
+            return Err(too_large());
+        }
+        let earned = Duration::from_secs_f64(data.len() as f64 / LEAST_BYTES_PER_S);
+        self.due = (self.due + earned).min(Instant::now() + SLACK);
+        // An upload that trickles never waits long enough for `frame` to see that it is behind.
+        if holds_room && self.is_in_the_way() && body.size_hint().upper() != Some(0) {
+            return Err(too_slow());
+        }
+        Ok(Some(data))
+    }
+
+    async fn frame(&mut self, body: &mut Body, holds_room: bool) -> Result<Option<Bytes>, Refusal> {
+        loop {
+            let left = Duration::from_nanos(self.deadline.saturating_sub(self.clock.now()));
+            let wake = Instant::now() + left.min(CLOCK_CHECK);
+            let check = holds_room.then(|| self.due.max(Instant::now() + PACE_CHECK));
+            match timeout_at(wake.min(check.unwrap_or(wake)), body.frame()).await {
+                Ok(None) => return Ok(None),
+                Ok(Some(Ok(frame))) => return Ok(Some(frame.into_data().unwrap_or_default())),
+                Ok(Some(Err(error))) => {
+                    return Err(Refusal::new(Code::BadRequest, error.to_string()));
+                }
+                Err(_) if self.clock.now() >= self.deadline => {
+                    let message = format!("the body took over {UPLOAD_TIME:?} to arrive");
+                    return Err(Refusal::new(Code::BadRequest, message));
+                }
+                Err(_) if holds_room && self.is_in_the_way() => return Err(too_slow()),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn is_in_the_way(&self) -> bool {
+        self.waiting.load(Relaxed) > 0 && Instant::now() > self.due
+    }
+
+    /// The time of this wait does not count against the client.
+    async fn excuse<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let (start, awake) = (Instant::now(), self.clock.now());
+        let outcome = wait.await;
+        self.deadline += self.clock.now() - awake;
+        self.due += start.elapsed();
+        outcome
+    }
+}
+
+async fn discard_if_too_large<T>(
+    body: &mut Body,
+    received: Result<T, Refusal>,
+) -> Result<T, Refusal> {
+    if matches!(&received, Err(refusal) if refusal.0.code == Code::TooLarge) {
+        // Clients that are still sending would see a broken pipe in place of the refusal.
+        let discard = async { while let Some(Ok(_)) = body.frame().await {} };
+        let _ = timeout(UPLOAD_TIME, discard).await;
+    }
+    received
+}
+
+/// Adds one to a count, until it is dropped.
+pub struct Counted<'a>(&'a AtomicUsize);
 
 impl<'a> Counted<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
+    pub fn new(count: &'a AtomicUsize) -> Self {
         count.fetch_add(1, Relaxed);
         Self(count)
     }
@@ -297,6 +358,16 @@ impl Drop for Counted<'_> {
 
 /// About the memory that this JSON takes once it is parsed and converted. Short names take many times their length.
 fn parsed_bytes(json: &[u8]) -> usize {
+    let count = |byte| memchr::memchr_iter(byte, json).count();
+    let most = json.len() + count(b'{') * OBJECT_BYTES + count(b'"').div_ceil(2) * STRING_BYTES;
+    // A scan gives a quarter less, which matters only if the threads' bodies may not all fit.
+    match most <= PARSED_BYTES / pool::THREADS {
+        true => most,
+        false => scanned_bytes(json),
+    }
+}
+
+fn scanned_bytes(json: &[u8]) -> usize {
     let (mut bytes, mut rest) = (json.len(), json.iter());
     let (mut after_string, mut extents_next, mut in_extents) = (false, false, false);
     while let Some(byte) = rest.next() {
@@ -453,10 +524,11 @@ mod tests {
         ] {
             let weights = objects * OBJECT_BYTES + extents * EXTENT_BYTES + strings * STRING_BYTES;
             assert_eq!(
-                parsed_bytes(json.as_bytes()),
+                scanned_bytes(json.as_bytes()),
                 json.len() + weights,
                 "{json}"
             );
+            assert!(parsed_bytes(json.as_bytes()) >= json.len() + weights);
         }
     }
 
@@ -464,8 +536,9 @@ mod tests {
     fn the_text_of_a_string_counts_only_for_its_length() {
         let json = br#"{"a{\"{":"\\"}"#;
         assert_eq!(
-            parsed_bytes(json),
+            scanned_bytes(json),
             json.len() + OBJECT_BYTES + 2 * STRING_BYTES
         );
+        assert!(parsed_bytes(json) >= scanned_bytes(json));
     }
 }

@@ -5,8 +5,9 @@ use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
+use tagflow_protocol::Nanos;
 use tagflow_protocol::io::{Burst, SourceRef};
 use tagflow_protocol::request::Error;
 
@@ -15,7 +16,7 @@ use super::socket::{LINE_BYTES, SEND_BYTES, Unsent};
 use super::{Route, Sockets};
 use crate::seal::{DATA_OVERHEAD, Kind};
 use crate::source::{Cursor, Opened, Roots, Stretch, Wait};
-use crate::tuning;
+use crate::{clock, tuning};
 
 /// Sends that follow each other closely wake their receiver once (`journal/workers.md`).
 const SENDS_PER_LOAD: usize = 2;
@@ -51,10 +52,22 @@ impl Job {
 #[derive(Default)]
 pub struct Progress {
     sent: AtomicU32,
+    sent_at: AtomicU64,
     taken_over: AtomicBool,
 }
 
 impl Progress {
+    /// So many of its bytes have left by now.
+    pub fn note(&self, now: Nanos, sent: u32) {
+        self.sent.store(sent, Relaxed);
+        self.sent_at.store(now, Relaxed);
+    }
+
+    /// When some last left, or 0.
+    pub fn sent_at(&self) -> Nanos {
+        self.sent_at.load(Relaxed)
+    }
+
     /// What is left of the burst, if no other thread has taken that. Its own thread stops after the
     /// send that it is in, whose bytes may then arrive twice.
     pub fn take_over(&self, mut burst: Burst) -> Option<Burst> {
@@ -169,7 +182,7 @@ impl Shipper {
                 let flow_bytes = batch.len() - datagrams * DATA_OVERHEAD - take(&mut news);
                 counted.data(datagrams, batch.len(), flow_bytes);
                 sent += flow_bytes;
-                progress.sent.store(sent as u32, Relaxed);
+                progress.note(clock::now(), sent as u32);
             }
             header = header.after(bytes);
         }

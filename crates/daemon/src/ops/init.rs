@@ -367,6 +367,7 @@ mod tests {
         let mut first = load(0);
         first.tenants[0].token = Some("0123456789abcdef".into());
         first.api.listen = "192.0.2.1:7401".parse().ok();
+        first.api.plain = true;
         fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
         run(dir, "192.0.2.1\n192.0.2.2").unwrap();
         assert_eq!(load(1).api.listen, "192.0.2.2:7401".parse().ok());

@@ -4,6 +4,7 @@
 mod budget;
 pub mod call;
 mod cipher;
+mod companions;
 mod contest;
 mod crossing;
 mod curve;

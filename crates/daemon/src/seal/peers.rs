@@ -15,6 +15,7 @@ use tagflow_protocol::control::membership::Machine;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::budget::{Budget, Cause};
+use super::companions::{self, Rounds};
 use super::contest::{Contest, Ruling};
 use super::crossing::{Crossing, Reply};
 use super::directory::Directory;
@@ -24,13 +25,13 @@ use super::inbound::Signal;
 use super::keyring::Keyring;
 use super::refusals::{Refusals, describe};
 use super::runs::{Finding, Runs};
-use super::session::Session;
+use super::session::{ROTATE_AGE, Session};
 use super::settings::Settings;
 use super::way::Way;
 use crate::config::{HostEntry, HostList, PrivateKeys};
 use crate::latch::Latch;
 
-/// A peer that has been sent nothing for this long is forgotten.
+/// A peer that has been sent nothing for this long is forgotten, unless it is a [companion](companions).
 const IDLE: Nanos = 600 * SECOND;
 const HELLO_INTERVAL: Nanos = 5 * MILLISECOND;
 /// Datagrams under lost keys are still on their way for a while after new ones are agreed.
@@ -114,6 +115,7 @@ pub struct Peers {
     ready: VecDeque<(SocketAddr, Vec<u8>)>,
     held: usize,
     budget: Budget,
+    rounds: Rounds,
     next_sweep: Nanos,
     next_dismissal: Nanos,
     counters: SealingCounters,
@@ -143,6 +145,7 @@ impl Peers {
             ready: VecDeque::new(),
             held: 0,
             budget: Budget::default(),
+            rounds: Rounds::default(),
             next_sweep: 0,
             next_dismissal: 0,
             counters: SealingCounters::default(),
@@ -189,6 +192,9 @@ impl Peers {
             .filter(|(host, peer)| is_stale(**host, peer));
         let stale = BTreeSet::from_iter(stale.map(|(&host, _)| host));
         self.retain(|host, _| !stale.contains(&host));
+        if self.directory.cluster == 0 {
+            self.rounds = Rounds::default();
+        }
         if own != known(&self.directory, own.0) || self.identity.cluster != self.directory.cluster {
             self.set_keys(self.keys.clone());
         }
@@ -231,7 +237,8 @@ impl Peers {
     }
 
     pub fn next_deadline(&self) -> Option<Nanos> {
-        (!self.peers.is_empty()).then_some(self.next_sweep)
+        let sweep = (!self.peers.is_empty()).then_some(self.next_sweep);
+        sweep.into_iter().chain(self.rounds.deadline()).min()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -255,11 +262,31 @@ impl Peers {
     pub fn handle_timeout(&mut self, now: Nanos) {
         if now >= self.next_sweep {
             self.next_sweep = now + IDLE / 10;
-            self.retain(|_, peer| {
-                let patience = if peer.sessions.is_empty() { HOLD } else { IDLE };
+            let (chain, own) = (self.directory.chain.clone(), self.settings.host);
+            let companions = chain.companions_of(own);
+            self.retain(|host, peer| {
+                let patience = match peer.sessions.is_empty() {
+                    true => HOLD,
+                    false if companions.binary_search(&host).is_ok() => ROTATE_AGE,
+                    false => IDLE,
+                };
                 let sealed_at = peer.sessions.last().map(|last| last.used_at.load(Relaxed));
                 now < peer.used_at.max(sealed_at.unwrap_or(0)) + patience
             });
+        }
+        self.greet_companion(now);
+    }
+
+    /// Their keys are renewed before use finds them worn, or a wide stage would renew them all.
+    fn greet_companion(&mut self, now: Nanos) {
+        let is_fresh = |it: &Arc<Session>| !it.is_worn(now + 2 * companions::LONGEST_PAUSE);
+        let has_keys = |peer: &Peer| peer.sessions.last().is_some_and(is_fresh);
+        let lacks_keys = |host| !self.peers.get(&host).is_some_and(has_keys);
+        let place = (&*self.directory.chain, self.settings.host);
+        if self.directory.cluster != 0
+            && let Some(host) = self.rounds.poll(now, place, lacks_keys)
+        {
+            self.greet(now, host);
         }
     }
 

@@ -22,7 +22,7 @@ use crate::config::HostEntry;
 use crate::latch::Latch;
 
 /// A key is replaced after this long, if its use has not worn it out before.
-const ROTATE_AGE: Nanos = 3_600 * SECOND;
+pub(super) const ROTATE_AGE: Nanos = 3_600 * SECOND;
 
 pub struct Session {
     host: HostId,

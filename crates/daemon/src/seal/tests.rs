@@ -754,3 +754,39 @@ fn a_hello_that_keeps_coming_shows_that_its_answers_are_lost() {
     });
     assert_eq!(unheard, [false, false, true]);
 }
+
+/// Lets time pass for hosts whose chain is confirmed.
+fn pass(pair: &mut Pair, span: Nanos) {
+    let end = pair.now + span;
+    loop {
+        for host in &mut pair.hosts {
+            host.handle_timeout(pair.now);
+        }
+        pair.settle();
+        let next = pair.hosts.iter().filter_map(Peers::next_deadline).min();
+        match next.filter(|&at| at < end) {
+            Some(at) => pair.now = at,
+            None => return pair.now = end,
+        }
+    }
+}
+
+#[test]
+fn companions_have_fresh_keys_whenever_they_first_speak() {
+    let (mut pair, chain) = (Pair::new(1_000), Arc::new(chain([0, 1])));
+    for host in &mut pair.hosts {
+        host.edit(|directory| directory.follow(chain.clone(), chain.cluster()));
+    }
+    // The first greetings are lost.
+    pair.mtu = 0;
+    pass(&mut pair, 2 * SECOND);
+    pair.mtu = usize::MAX;
+    for seconds in [10, 900, 2_700, 7_200, 3_000] {
+        pass(&mut pair, seconds * SECOND);
+        let before = pair.recorded.len();
+        assert!(pair.say(0, b"offer") && pair.say(1, b"grant"));
+        assert_eq!(pair.recorded.len(), before + 2, "after {seconds} s");
+    }
+    // One at the start, and one each 50 to 55 minutes.
+    assert_eq!(pair.hosts[0].counters().handshakes, 5);
+}

@@ -77,6 +77,8 @@ const QUANTA: [(Nanos, u64); 3] = [
 const OFFLOAD_BYTES: u32 = 65_000;
 /// A burst is a sixth of a quantum, within these counts of such calls: `journal/senders-and-receivers.md`.
 const BURST_OFFLOADS: (u32, u32) = (4, 8);
+/// A long burst has at most so many. One thread sends it, so a longer one would be late: `journal/long-bursts.md`.
+const LONG_BURST_OFFLOADS: u32 = 12;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -90,6 +92,8 @@ pub struct Config {
     pub quantum_bytes: u32,
     /// The most flow bytes that are read and sent in one go.
     pub burst_bytes: u32,
+    /// So many make one long burst in the midst of a bulk flow, if its quantum has as many.
+    pub bursts_joined: u32,
     /// The most credit outstanding: what the sockets' receive buffers can hold.
     pub receive_buffer_bytes: u64,
     /// How long news of a peer's progress is withheld, to measure the cost of stale views.
@@ -108,6 +112,7 @@ impl Config {
             framing_bytes: 0,
             quantum_bytes: 0,
             burst_bytes: 0,
+            bursts_joined: 1,
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
             as_next_version: false,
@@ -123,8 +128,14 @@ impl Config {
             }
         };
         config.burst_bytes = config.bytes_of(burst);
+        config.bursts_joined = (LONG_BURST_OFFLOADS * offload / burst).max(1);
         config.quantum_bytes = (datagrams / burst).max(1) * config.burst_bytes;
         config
+    }
+
+    pub(super) fn long_burst_bytes(&self) -> u32 {
+        (self.burst_bytes.saturating_mul(self.bursts_joined))
+            .min(self.quantum_bytes.max(self.burst_bytes))
     }
 
     /// Flow bytes in a burst of so many full datagrams, and at least one.

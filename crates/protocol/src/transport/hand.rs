@@ -76,11 +76,20 @@ impl Hand {
         ahead.map(|held| config.cost_of(held.grant.length)).sum()
     }
 
-    /// Takes up to a burst of the best credit, and says when it came.
-    pub fn take_best(&mut self, config: &Config) -> Option<(Grant, Nanos)> {
+    /// Takes up to a burst of the best credit, which is a long one if that credit `is_bulk`, and says when it came.
+    pub fn take_best(
+        &mut self,
+        config: &Config,
+        is_bulk: impl FnOnce(Slot, &Grant) -> bool,
+    ) -> Option<(Grant, Nanos)> {
         let best = self.0.first_mut()?;
         let came_at = best.came_at;
-        let grant = best.grant.split_off(config.burst_bytes);
+        let bytes = match best.grant.length > config.burst_bytes && is_bulk(best.slot, &best.grant)
+        {
+            true => config.long_burst_bytes(),
+            false => config.burst_bytes,
+        };
+        let grant = best.grant.split_off(bytes);
         if best.grant.length == 0 {
             self.0.remove(0);
         }

@@ -141,6 +141,10 @@ impl Piece {
         }
     }
 
+    pub fn is_bundled(&self) -> bool {
+        self.row().is_some()
+    }
+
     /// If it came in a bundle, that one's handle and the number of its flow.
     pub(super) fn row(&self) -> Option<(u64, usize)> {
         let number = (self.handle / (FIELD_MASK + 1)).checked_sub(1)?;

@@ -645,7 +645,7 @@ fn an_older_releases_source_is_sent_only_against_a_sum() {
 }
 
 #[test]
-fn a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent() {
+fn a_log_that_may_have_lost_sums_has_no_unread_source_sent() {
     for (batch, is_bound) in [
         (shuffle(&[1], &[2]), false),
         (shuffle(&[1], &[2]), true),
@@ -657,7 +657,7 @@ fn a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent() {
         cluster.on(0, |host, now| host.handle_restore_accepted(now));
         cluster.sleep(30 * SECOND);
         assert_eq!(cluster.refusal(0, id, Call::Seal).code, Code::Conflict);
-        assert_eq!(cluster.stored_bytes(2) > 0, is_bound);
+        assert_eq!(cluster.stored_bytes(2), 0);
     }
 }
 

@@ -108,6 +108,22 @@ fn only_the_verdict_of_a_short_stage_takes_a_sync_at_every_keeper() {
 }
 
 #[test]
+fn a_late_vote_on_a_verdict_brings_no_more_keepers_into_its_release() {
+    for slow in 1..6 {
+        let mut cluster = Cluster::new(6);
+        short_stage(&mut cluster);
+        cluster.sleep(SECOND);
+        cluster.record_times.insert(slow, SYNC + HOP / 2);
+        let id = cluster.submit(0, shuffle(&[1], &[2]));
+        cluster.ok(0, id, Call::Wait);
+        let before = cluster.awaited_syncs.len();
+        cluster.ok(0, id, Call::Release);
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.awaited_syncs.len() - before, 4, "{slow}");
+    }
+}
+
+#[test]
 fn a_keeper_that_has_just_died_costs_a_short_stage_a_few_milliseconds_and_later_ones_nothing() {
     for dead in [[3, 4], [3, 5], [4, 5]] {
         let mut cluster = Cluster::new(6);

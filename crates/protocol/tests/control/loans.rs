@@ -1,7 +1,7 @@
 //! Reads at hosts that do not hold the flows.
 
 use tagflow_protocol::control::{Config, Quota};
-use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Run, SECOND};
 
 use crate::cluster::*;
@@ -231,25 +231,26 @@ fn a_restart_deletes_a_loan_and_its_holders_stop_offering() {
     assert_eq!(offers(&cluster), before);
 }
 
-/// In one case the later flows fill the room before the first can come.
+/// In one case the later flows fill the room before the first can come. In another the read had
+/// that one before its loan began, so it is never spent, and the second comes late.
 #[test]
 fn a_loan_passes_through_less_room_than_it_takes() {
-    for is_first_late in [false, true] {
+    for (first, late_holders) in [(0, &[][..]), (0, &[2]), (1, &[2, 6])] {
         let mut cluster = Cluster::new(8);
         let id = cluster.submit(5, shuffle(&[0, 1, 4, 5], &[2, 6, 7]));
         cluster.ok(5, id, Call::Wait);
         let mut limits = cluster.limits.clone();
         limits.default_quota.bytes = Some(5 * FLOW_BYTES / 2);
         cluster.on(3, |host, _| host.set_limits(limits));
-        cluster.network.cuts.extend(is_first_late.then_some((2, 3)));
+        (cluster.network.cuts).extend(late_holders.iter().map(|&it| (it, 3)));
         let start = cluster.now;
         borrow(&mut cluster, 3, id, 12);
-        for index in 0..12 {
+        for index in first..12 {
             cluster.start(3, id, locate(0, index));
         }
         cluster.sleep(SECOND);
         cluster.network.cuts.clear();
-        for index in 0..12 {
+        for index in first..12 {
             let Response::Located(found) = cluster.call(3, id, locate(0, index)) else {
                 panic!("flow {index} is refused");
             };
@@ -259,6 +260,28 @@ fn a_loan_passes_through_less_room_than_it_takes() {
         }
         assert!(cluster.now - start < 5 * SECOND);
     }
+}
+
+#[test]
+fn a_read_that_pauses_leaves_room_for_other_reads_and_coflows() {
+    let mut cluster = Cluster::new(8);
+    let id = cluster.submit(5, shuffle(&[0, 1, 4, 5], &[2, 6, 7]));
+    cluster.ok(5, id, Call::Wait);
+    cluster.capacities.insert(3, 10 * FLOW_BYTES);
+    cluster.report_space(3);
+    for _ in 0..3 {
+        borrow(&mut cluster, 3, id, 12);
+        for index in 0..12 {
+            cluster.start(3, id, locate(0, index));
+        }
+        cluster.sleep(3 * SECOND);
+        let answer = cluster.call(3, id, locate(0, 0));
+        assert!(matches!(answer, Response::Located(_)), "{answer:?}");
+    }
+    cluster.caller.loan = None;
+    let other = cluster.submit(5, shuffle(&[0, 1], &[3]));
+    let verdict = cluster.ok(5, other, Call::Wait).verdict;
+    assert_eq!(verdict, Some(Verdict::Complete));
 }
 
 #[test]

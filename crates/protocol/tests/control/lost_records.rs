@@ -9,6 +9,7 @@ use crate::cluster::*;
 use crate::membership::await_handovers;
 use crate::moves::{admit, ask, isolate};
 use crate::overload::{HOUR_MS, dated};
+use crate::reroutes::reroute;
 use crate::restored::{issue, issue_as, power_cut};
 
 const CONFLICT: Result<Option<Verdict>, Code> = Err(Code::Conflict);
@@ -175,19 +176,55 @@ fn an_id_is_not_admitted_twice_once_clocks_that_were_slow_at_the_loss_are_put_ri
     }
 }
 
+/// The survivor has idled for days before it misses the admission.
 #[test]
-#[should_panic(expected = "a known issue")]
 fn clocks_that_stay_slow_after_a_loss_admit_no_id_twice() {
+    for (idle_hours, are_destroyed) in [(0, false), (50, false), (0, true)] {
+        let mut cluster = Cluster::new(3);
+        cluster.sleep(idle_hours * 3_600 * SECOND);
+        cluster.kill(2);
+        let id = admit(&mut cluster, 0)[0];
+        set_clocks(&mut cluster, -30 * HOUR_MS);
+        if are_destroyed {
+            (0..2).for_each(|host| cluster.kill(host));
+            cluster.boot(2);
+            accept(&mut cluster, 2);
+            assert!(declare(&mut cluster, 2, &[0, 1]));
+        } else {
+            wipe_quorum(&mut cluster);
+        }
+        cluster.sleep(7 * 3_600 * SECOND);
+        assert_eq!(ask(&mut cluster, 2, &[id], open()), [CONFLICT]);
+    }
+}
+
+/// It has not restarted, so it finds no loss itself.
+#[test]
+fn a_survivor_gives_its_time_to_a_wiped_quorum_whose_clocks_stay_slow() {
     let mut cluster = Cluster::new(3);
-    cluster.kill(2);
+    isolate(&mut cluster, &[2]);
     let id = admit(&mut cluster, 0)[0];
     set_clocks(&mut cluster, -30 * HOUR_MS);
-    wipe_quorum(&mut cluster);
+    cluster.clock_jumps.remove(&2);
+    (0..2).for_each(|host| cluster.kill(host));
+    (0..2).for_each(|host| cluster.replace(host));
+    cluster.network.cuts.clear();
+    accept(&mut cluster, 2);
     cluster.sleep(7 * 3_600 * SECOND);
-    assert!(
-        ask(&mut cluster, 2, &[id], open())[0].is_err(),
-        "a known issue"
-    );
+    cluster.kill(2);
+    assert_eq!(ask(&mut cluster, 0, &[id], open()), [CONFLICT]);
+}
+
+#[test]
+fn a_clock_that_was_fast_over_a_day_before_a_loss_bars_no_later_id() {
+    let mut cluster = Cluster::new(3);
+    set_clocks(&mut cluster, 1_000 * HOUR_MS);
+    power_cut(&mut cluster, 3);
+    set_clocks(&mut cluster, 0);
+    cluster.sleep(26 * 3_600 * SECOND);
+    wipe_quorum(&mut cluster);
+    cluster.sleep(25 * 3_600 * SECOND);
+    admit(&mut cluster, 0);
 }
 
 #[test]
@@ -236,6 +273,41 @@ fn the_ids_that_a_host_issues_after_its_keepers_restart_are_admitted() {
             );
         }
     }
+}
+
+#[test]
+fn a_dropped_batch_that_comes_back_brings_all_its_reroutes() {
+    let mut cluster = Cluster::with_groups(1, Groups::few(2));
+    for host in 1..5 {
+        cluster.join(host, false);
+        cluster.boot(host);
+    }
+    cluster.sleep(SECOND);
+    let id = cluster.id();
+    cluster.caller.is_independent = true;
+    cluster.ok(0, id, open());
+    cluster.hung.insert(1);
+    let add = |number| Call::Add {
+        number,
+        batch: shuffle(&[1], &[4]),
+    };
+    for call in [
+        add(0),
+        add(1),
+        Call::Withdraw { number: 0 },
+        reroute(0, &[(1, 2)], &[]),
+        // Batch 1 is saved by now, so this moves only the dropped one.
+        reroute(1, &[(2, 3)], &[]),
+    ] {
+        cluster.start(0, id, call);
+        cluster.sleep(SECOND);
+    }
+
+    cluster.copies.push(0);
+    cluster.boot(0);
+    accept(&mut cluster, 0);
+    assert_eq!(ask(&mut cluster, 0, &[id], Call::Status), [CONFLICT]);
+    assert!(cluster.ok(0, id, Call::Release).released);
 }
 
 #[test]
@@ -566,6 +638,22 @@ fn a_receiver_that_missed_a_forgotten_verdict_serves_only_what_it_had_served() {
 }
 
 #[test]
+fn a_flow_that_was_read_is_fetched_again_under_a_record_that_has_gone_back() {
+    let mut cluster = with_two_workers();
+    let (id, batch) = (cluster.id(), shuffle(&[3, 3], &[4]));
+    cluster.ok(2, id, open());
+    cluster.ok(2, id, Call::Add { number: 0, batch });
+    cluster.call(4, id, locate(0, 0));
+    cluster.sleep(SECOND);
+    wipe_quorum(&mut cluster);
+    cluster.replace(4);
+    cluster.sleep(10 * SECOND);
+    let read = cluster.call(4, id, locate(0, 0));
+    assert!(matches!(read, Response::Located(_)), "{read:?}");
+    assert_eq!(cluster.stored_bytes(4), FLOW_BYTES);
+}
+
+#[test]
 fn a_draft_that_only_the_survivors_accepted_deletes_no_flow_of_the_chosen_one() {
     let mut lost_drafts = 0;
     for steps in (0..120).step_by(3) {
@@ -675,4 +763,24 @@ fn a_late_request_of_a_deposed_steward_hides_no_keepers_loss() {
         assert!(matches!(cluster.finish(seal), Response::Error(_)), "{late}");
         assert_eq!(ask(&mut cluster, 2, &[id], Call::Status), [CONFLICT]);
     }
+}
+
+/// At some of these moments the keepers have the reading, and the receiver has yet to hear so.
+#[test]
+fn a_reader_is_answered_whenever_the_quorum_is_lost_as_its_reading_is_recorded() {
+    let mut were_served = Vec::new();
+    for steps in 0..30 {
+        let mut cluster = with_two_workers();
+        let (id, batch) = (cluster.id(), shuffle(&[3], &[4]));
+        cluster.ok(2, id, open());
+        cluster.ok(2, id, Call::Add { number: 0, batch });
+        cluster.sleep(SECOND);
+        let read = cluster.start(4, id, locate(0, 0));
+        (0..steps).for_each(|_| _ = cluster.step(cluster.now + SECOND));
+        wipe_quorum(&mut cluster);
+        let answer = cluster.take_reply(read);
+        assert!(answer.is_some(), "{steps}");
+        were_served.push(matches!(answer, Some(Response::Located(_))));
+    }
+    assert!(were_served.contains(&true) && were_served.contains(&false));
 }

@@ -426,6 +426,21 @@ fn a_new_id_is_not_called_expired_after_many_releases_under_fast_clocks() {
 }
 
 #[test]
+fn an_issued_id_is_then_admitted_though_its_submission_overtakes_the_issuers_word() {
+    let mut cluster = forgetful(3);
+    cluster.clock_jumps = (0..3).map(|host| (host, 8 * HOUR_MS * 1_000_000)).collect();
+    bury(&mut cluster, 2 * TOMBSTONES, 8 * HOUR_MS);
+    cluster.clock_jumps.clear();
+    cluster.network.cuts.extend([(0, 1), (0, 2)]);
+    let issued = crate::restored::issue(&mut cluster, 0);
+    let submission = cluster.start(1, issued, open());
+    cluster.sleep(20 * MILLISECOND);
+    cluster.network.cuts.clear();
+    let answer = cluster.finish(submission);
+    assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+}
+
+#[test]
 fn clocks_that_go_back_revive_no_id_whose_only_trace_is_a_mark() {
     let mut cluster = forgetful(3);
     cluster.limits.max_tombstones = 1;

@@ -287,3 +287,138 @@ fn a_read_does_not_wait_for_a_sender_that_has_left_the_cluster() {
     assert_eq!(w.c.refusal(R, w.id, locate(0, 0)).code, Code::DataLost);
     assert!(w.c.now - start < 5 * SECOND, "it has waited");
 }
+
+/// The stand-in has lost all. Its lot's second holder has only flow 0 of batch 1, and no proof. The sources have changed.
+fn with_lone_unproven_copy(has_sibling: bool) -> World {
+    let mut w = after(OpenTwoCopies, &[]);
+    let (number, batch) = (1, shuffle(&[S], &[R, 7]));
+    assert!(w.call(Call::Add { number, batch }));
+    w.take(Reroute).unwrap();
+    w.take(Seal).unwrap();
+    w.c.sleep(20 * SECOND);
+    (w.c.files).extend([S, R].map(|it| (format!("data-{it}"), Some(1))));
+    for host in S..STEWARD {
+        w.c.kill(host);
+        let disk = w.c.disks.get_mut(&host).unwrap();
+        disk.records.clear();
+        disk.flows.retain(|key, _| match key.flow {
+            FlowId { batch: 1, index: 0 } => host != STAND_IN,
+            flow => flow.batch == 1 && has_sibling,
+        });
+    }
+    (S..STEWARD).for_each(|host| w.c.boot(host));
+    w
+}
+
+#[test]
+fn a_holder_has_its_copy_proved_by_its_sources_sum_for_a_reader_at_another() {
+    let mut w = with_lone_unproven_copy(true);
+    let read = w.c.call(STAND_IN, w.id, locate(1, 0));
+    let is_right = matches!(&read, Response::Located(it) if it.digest == sums_of(0).digest);
+    assert!(is_right, "{read:?}");
+}
+
+#[test]
+fn a_read_does_not_wait_for_a_copy_that_its_holder_cannot_prove() {
+    let mut w = with_lone_unproven_copy(false);
+    let error = w.c.refusal(STAND_IN, w.id, locate(1, 0));
+    assert_eq!(error.code, Code::DataLost);
+    assert!(error.message.contains("tagflow rescue"), "{error}");
+}
+
+/// The former receiver is cut off, and has not heard the verdict. The sources have changed since.
+fn with_former_copy_out_of_reach() -> World {
+    let mut w = after(Open, &[Cut(Receiver)]);
+    let mut reroute = reroute::Reroute::default();
+    let hosts = Move {
+        from: R,
+        to: STAND_IN,
+        flow: None,
+    };
+    reroute.receivers.push(hosts);
+    reroute.senders.push(SenderMove {
+        hosts: Move { to: 6, ..hosts },
+        source: None,
+        late: false,
+    });
+    assert!(w.call(Call::Reroute { number: 0, reroute }) && w.call(Call::Seal));
+    assert_eq!(w.c.ok(0, w.id, Call::Wait).verdict, Some(Verdict::Complete));
+    w.c.files.insert(format!("data-{S}"), Some(1));
+    w
+}
+
+#[test]
+fn a_former_copy_repairs_a_flow_whose_source_has_changed_with_no_reader() {
+    let mut w = with_former_copy_out_of_reach();
+    w.c.kill(STAND_IN);
+    w.c.network.cuts.clear();
+    w.c.replace(STAND_IN);
+    w.c.sleep(60 * SECOND);
+    assert_eq!(w.holders_of(FlowId { batch: 0, index: 0 }), [STAND_IN]);
+}
+
+#[test]
+fn wrong_bytes_from_elsewhere_do_not_discredit_a_former_copy() {
+    let mut w = with_former_copy_out_of_reach();
+    let disk = w.c.disks.get_mut(&STAND_IN).unwrap();
+    disk.flows.values_mut().next().unwrap().sums = Some(sums_of(1));
+    w.c.boot(STAND_IN);
+    assert_eq!(read(&mut w, STAND_IN, 0), Err(Code::HostLost));
+    w.c.reread_time = SECOND;
+    w.c.network.cuts.clear();
+    w.c.boot(R);
+    w.c.sleep(SECOND / 2);
+    assert_eq!(read(&mut w, STAND_IN, 0), Ok(sums_of(0).digest));
+}
+
+/// Its holder has another version, and nothing to prove or disprove that by.
+#[test]
+fn a_former_copy_takes_the_place_of_one_that_cannot_be_proved() {
+    for (version, expected) in [(0, Ok(sums_of(0).digest)), (2, Err(Code::DataLost))] {
+        let mut w = with_former_copy_out_of_reach();
+        for (host, version) in [(STAND_IN, 1), (R, version)] {
+            let disk = w.c.disks.get_mut(&host).unwrap();
+            disk.flows.values_mut().next().unwrap().sums = Some(sums_of(version));
+        }
+        w.c.disks.get_mut(&STAND_IN).unwrap().records.clear();
+        w.c.boot(STAND_IN);
+        w.c.network.cuts.clear();
+        w.c.boot(R);
+        let answers = [(); 3].map(|()| {
+            w.c.sleep(5 * SECOND);
+            read(&mut w, STAND_IN, 0)
+        });
+        assert_eq!(answers[2], expected, "{answers:?}");
+    }
+}
+
+#[test]
+fn a_read_anywhere_of_a_failed_coflow_ends_however_seldom_its_host_asks() {
+    let mut w = after(Failed, &[]);
+    // The holder's patience follows this.
+    w.c.limits.host_timeout = SECOND / 2;
+    w.c.replace(R);
+    w.c.sleep(5 * SECOND);
+    w.c.caller.loan = Some(1);
+    let (flows, in_order) = (Run::cover(w.saved.first().copied()), true);
+    w.c.start(6, w.id, Call::Borrow { flows, in_order });
+    let read = w.c.start(6, w.id, locate(0, 0));
+    w.c.sleep(60 * SECOND);
+    let answer = w.c.take_reply(read);
+    let is_refused = matches!(&answer, Some(Response::Error(it)) if it.code == Code::Cancelled);
+    assert!(is_refused, "{answer:?}");
+}
+
+/// `docs/api.md`: a read fails if the coflow fails before the flow is saved.
+#[test]
+fn a_flow_whose_write_outlasts_the_failure_is_kept_and_served_after_a_restart() {
+    let mut w = after(Open, &[]);
+    w.c.paces.insert(R, (u64::MAX, w.c.now + 10 * SECOND));
+    let (number, batch) = (1, shuffle(&[S], &[R]));
+    assert!(w.call(Call::Add { number, batch }) && w.call(Call::Cancel));
+    w.c.sleep(20 * SECOND);
+    assert_eq!(w.c.refusal(R, w.id, locate(1, 0)).code, Code::Cancelled);
+    w.c.boot(R);
+    let read = w.c.call(R, w.id, locate(1, 0));
+    assert!(matches!(read, Response::Located(_)), "{read:?}");
+}

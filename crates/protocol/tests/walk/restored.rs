@@ -4,7 +4,7 @@ use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::reroute::{self, Move, SenderMove};
 use tagflow_protocol::*;
 
-use crate::cluster::{locate, sums_of};
+use crate::cluster::{locate, shuffle, sums_of};
 use crate::stories::after;
 use crate::world::{Start::*, Step::*, Who::*, *};
 
@@ -185,4 +185,51 @@ fn a_stand_in_that_heard_no_verdict_says_why_it_serves_nothing() {
         let refusal = w.c.refusal(host, w.id, locate(0, 0));
         assert!(refusal.message.contains("`tagflow rescue`"), "{refusal}");
     }
+}
+
+#[test]
+fn a_receiver_that_has_handed_its_flows_over_is_not_sent_them_again() {
+    let mut w = after(Open, &[]);
+    // The record gets the sum of a source whose flow is slow, so its sender could send that again.
+    w.c.network.data_delay = 3 * SECOND;
+    w.take(Add).unwrap();
+    w.c.network.data_delay = 0;
+    w.c.sleep(10 * SECOND);
+    forget_all_of(&mut w, |w| {
+        take(w, &[Drain(Receiver), Seal]);
+        w.c.replace(R);
+    });
+    let heir = w.find(Heir).unwrap();
+    assert_eq!(read(&mut w, R, FIRST), Err(Code::Conflict));
+    w.c.sleep(60 * SECOND);
+    assert_eq!(w.holders_of(FlowId { batch: 1, index: 0 }), [heir]);
+    release(w);
+}
+
+/// The heir has closed the coflow at its failure. If it were to feed the receiver, it would open that again, and take
+/// its own saved flow for a new one.
+#[test]
+fn a_receiver_that_heard_a_forgotten_failure_stores_no_flow_twice() {
+    let mut w = after(OpenTwoCopies, &[]);
+    let heir = w.find(Heir).unwrap();
+    let (number, batch) = (1, shuffle(&[S], &[heir]));
+    assert!(w.call(Call::Add { number, batch }));
+    let backups = w.c.disks.clone();
+    w.c.kill(R);
+    w.c.ok(STEWARD, w.id, Call::Cancel);
+    w.c.sleep(10 * MILLISECOND);
+    let hosts = [0, 1, 2, S, STEWARD];
+    hosts.iter().for_each(|&it| w.c.kill(it));
+    w.c.disks.extend(backups.into_iter().take(3));
+    w.c.copies = vec![0, 1, 2];
+    w.c.files.insert(format!("data-{R}"), None);
+    // Only a second write can bring it back.
+    let own = FlowId { batch: 1, index: 0 };
+    (w.c.disks.get_mut(&heir).unwrap().flows).retain(|key, _| key.flow != own);
+    hosts.iter().for_each(|&it| w.c.boot(it));
+    w.c.replace(R);
+    w.c.on(0, |it, now| it.handle_restore_accepted(now));
+    w.c.sleep(60 * SECOND);
+    assert_eq!(w.c.refusal(0, w.id, Call::Status).code, Code::Conflict);
+    assert!(!w.holders_of(own).contains(&heir));
 }

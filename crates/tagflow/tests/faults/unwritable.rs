@@ -2,9 +2,12 @@
 
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
+use std::time::Instant;
 
 use tagflow_api::{Code, State};
+use tagflow_lab::chaos;
 use tagflow_lab::cluster::{Cluster, Options};
+use tagflow_measure::history::{Disk, Fault, Plan, Step};
 use tagflow_store::faults::Switches;
 
 use super::storage::{complete, refusal, until};
@@ -47,6 +50,28 @@ async fn fails_and_mends(set_broken: impl Fn(&Switches, bool)) {
     assert_saved(&receiver, complete(&driver, new).await, 0, &new_bytes).await;
     assert_saved(&receiver, saved, 0, &old_bytes).await;
     assert_eq!(cluster.pid(1).unwrap(), pid);
+}
+
+#[tokio::test]
+async fn seeded_faults_fail_a_sync_unless_that_would_stop_a_first_start() {
+    let cluster = start(0.2, &[]);
+    let switches = cluster.disk(1).switches().unwrap();
+    let inject = |faults: &[Fault]| {
+        let steps = faults.iter().cloned().map(|fault| Step { at_ms: 0, fault });
+        let steps = Vec::from_iter(steps);
+        chaos::inject(&cluster, &Plan { steps }, Instant::now(), |_, _| {}).unwrap();
+    };
+    let (fail, restart) = (Fault::FailSync(1), Fault::Restart(1, Disk::Empty));
+    for faults in [[fail.clone(), restart.clone()], [restart, fail.clone()]] {
+        inject(&[Fault::Crash(1)]);
+        inject(&faults);
+        cluster.wait_until_listening(1).unwrap();
+        until("it is healthy", async || is_healthy(&cluster)).await;
+    }
+    let has_journal = async || cluster.disk(1).has_journal().unwrap();
+    until("it has a journal", has_journal).await;
+    inject(&[Fault::Crash(1), fail]);
+    assert!(switches.sync_will_fail());
 }
 
 #[tokio::test]

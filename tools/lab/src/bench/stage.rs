@@ -159,7 +159,8 @@ impl Stage {
 
     /// Submits the stage and waits for it to complete.
     pub async fn run(&self, rig: &Rig) -> Result<Timing> {
-        let client = rig.client(self.home);
+        // Its files are left alone until the verdict, so none need be read twice.
+        let client = rig.client(self.home).clone().allowing_unbound(true);
         let start = Instant::now();
         client.submit(self.id, &self.submission).await?;
         let admitted = start.elapsed();

@@ -1,5 +1,6 @@
 //! Copies, empties and damages a host's storage directory.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -13,7 +14,7 @@ use super::Options;
 /// Files are mostly reserved zeros, so a flip goes to the first other byte among this many draws.
 const DRAWS_PER_FLIP: usize = 4096;
 
-/// The files of one host. Only [`Disk::switches`] and [`Disk::snapshot`] suit one that is up.
+/// The files of one host. Only [`Disk::switches`], [`Disk::snapshot`] and [`Disk::has_journal`] suit one that is up.
 pub struct Disk(pub(super) PathBuf);
 
 impl Disk {
@@ -45,6 +46,18 @@ impl Disk {
 
     pub fn erase(&self) -> io::Result<()> {
         files(&self.0)?.iter().try_for_each(fs::remove_file)
+    }
+
+    /// Whether a daemon has got as far as to write a journal here.
+    pub fn has_journal(&self) -> io::Result<bool> {
+        let is_journal = |name: &OsStr| name.as_encoded_bytes().starts_with(b"segment-journal-");
+        let is_written = |path: &PathBuf| {
+            let mut head = [0; 64];
+            let read = File::open(path).and_then(|file| file.read_exact_at(&mut head, 0));
+            read.is_ok() && head != [0; 64]
+        };
+        let mut files = files(&self.0)?.into_iter();
+        Ok(files.any(|path| path.file_name().is_some_and(is_journal) && is_written(&path)))
     }
 
     /// Flips `flips` bits in each file.

@@ -259,6 +259,14 @@ fn await_start(supervisor: &mut Child, options: &Options) -> Result<()> {
     serde_json::from_str::<Result<(), String>>(&line)?.map_err(anyhow::Error::msg)
 }
 
+/// How many ports a fabric has descriptors for, beside those of its threads and its control socket.
+pub fn most_ports() -> HostId {
+    const OTHER_DESCRIPTORS: HostId = 128;
+    let limit = getrlimit(Resource::Nofile).maximum;
+    let limit = limit.and_then(|it| it.try_into().ok());
+    (limit.unwrap_or(HostId::MAX)).saturating_sub(OTHER_DESCRIPTORS)
+}
+
 /// The fabric has a socket for each host, and so has a client of them all.
 pub fn raise_file_limit() {
     let mut limit = getrlimit(Resource::Nofile);

@@ -164,6 +164,13 @@ impl Options {
                 "the secret needs at least {MIN_SECRET_CHARS} characters"
             );
         }
+        let (hosts, room) = (self.local_hosts().len(), self.spare_ports().len());
+        let most = super::most_ports() as usize;
+        ensure!(
+            !self.fabric || hosts + room <= most,
+            "the fabric needs a socket for each of {hosts} hosts and the {room} more that may join, \
+             and the hard limit on open files leaves it {most}: raise `ulimit -Hn`, or ask for fewer"
+        );
         Ok(())
     }
 

@@ -404,9 +404,9 @@ impl Chaos<'_> {
             }
             // An old disk's copy may have lost all that could prove it, which the error then says.
             _ => holders.find(|it| {
-                let is_unprovable = error.message.contains("may not be the verdict's")
-                    && error.host == Some(*it)
-                    && self.saved.came_back_with(*it, job.ticket, flow)
+                let is_unprovable = error.message.contains(&format!(
+                    "host {it} has a copy of the flow that may not be the verdict's"
+                )) && self.saved.came_back_with(*it, job.ticket, flow)
                     && job.files[job.entry_of(flow)].version > 0;
                 error.code == Code::DataLost && !is_unprovable
             }),

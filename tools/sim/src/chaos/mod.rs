@@ -798,8 +798,9 @@ mod tests {
 
     #[test]
     fn a_slow_disk_is_a_wait_though_no_link_is_busy() {
+        // A wait counts from the client's answer, which slow syncs delay too. So one source comes well after that.
         let text = r#"{"hosts": 6, "link_gbps": 0.1}
-            {"id": "s", "arrival_ms": 0, "senders": [[0, 1, 0], [1, 1, 3000]], "receivers": [[2, 2000]]}"#;
+            {"id": "s", "arrival_ms": 0, "senders": [[0, 1, 0], [1, 1, 30000]], "receivers": [[2, 2000]]}"#;
         let workload = Workload::parse(text).unwrap();
         let waits_ms = |sync_ms| {
             let of_seed = |seed| {

@@ -1,6 +1,7 @@
 //! Stages that share only a rack's link to the core, and the means on fast links.
 
 use std::num::NonZeroUsize;
+use std::thread;
 
 use tagflow_fabric::model::Racks;
 use tagflow_measure::fluid::{self, Scheduler};
@@ -47,6 +48,19 @@ fn times_ms(stages: Vec<Stage>, options: &Options) -> (Vec<f64>, f64) {
     let again = report.figures["sent_bytes"] / report.summary().bytes as f64 - 1.0;
     let times = report.stages.iter().map(|stage| stage.completion_ms);
     (times.collect(), again)
+}
+
+/// The figures of the seeds from 1 to `last`, in that order. Each core takes a run of them.
+fn on_seeds(last: u64, figure: impl Fn(u64) -> f64 + Sync) -> Vec<f64> {
+    let seeds = Vec::from_iter(1..=last);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        let figure = &figure;
+        let spawn =
+            |run| scope.spawn(move || Vec::from_iter(<[u64]>::iter(run).copied().map(figure)));
+        let threads = Vec::from_iter(seeds.chunks(seeds.len().div_ceil(cores)).map(spawn));
+        Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
+    })
 }
 
 /// Each stage's times on five seeds, from the shortest, and the most that was sent again. One run
@@ -255,10 +269,13 @@ fn random_loss_does_not_shut_a_racks_link() {
         };
         times_ms(vec![mesh(0, 8, 0.0, 2_000)], &options).0[0]
     };
-    let mut times = Vec::from_iter((1..=29).map(time));
+    // The quickest sixth vary too much with the draws to be judged by 29 runs.
+    let mut all = on_seeds(145, time);
+    let mut times = all[..29].to_vec();
+    all.sort_by(f64::total_cmp);
     times.sort_by(f64::total_cmp);
     // With no exchange it takes 2.2 s. One run in five is unlucky in what it loses, and takes 3 to 7 s.
-    assert!(times[4] < 2_500.0 && times[14] < 3_000.0, "{times:?}");
+    assert!(all[24] < 2_500.0 && times[14] < 3_000.0, "{all:?}");
     assert!(times[27] < 7_000.0 && times[28] < 10_000.0, "{times:?}");
 }
 
@@ -312,8 +329,8 @@ fn uneven(load: f64) -> Workload {
 #[test]
 fn a_seeded_workload_keeps_its_means_at_25_gbps() {
     const PINNED_MS: [f64; 2] = [60.2, 33.7];
-    // In racks one run differs from the next by up to a tenth, so that figure is over eight seeds.
-    let cases = [(0.5, Options::default(), 1), (0.2, in_racks(), 8)];
+    // In racks one run differs from the next by 4%, and the limit below is 2% above their mean.
+    let cases = [(0.5, Options::default(), 1), (0.2, in_racks(), 64)];
     let means = cases.map(|(load, options, seeds)| {
         let (workload, grain) = (uneven(load), Grain::Chunks(256 << 10));
         let mean_ms = |seed| {
@@ -324,7 +341,7 @@ fn a_seeded_workload_keeps_its_means_at_25_gbps() {
             };
             run(&workload, &options).summary().mean_ms
         };
-        (1..=seeds).map(mean_ms).sum::<f64>() / seeds as f64
+        on_seeds(seeds, mean_ms).iter().sum::<f64>() / seeds as f64
     });
     // New figures can be pinned, but not this. With no exchange among rack-mates it is 1.9.
     let workload = uneven(0.2);

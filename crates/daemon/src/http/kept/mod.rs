@@ -105,9 +105,7 @@ pub async fn keep_bytes(
 ) -> Result<Json<Kept>, Refusal> {
     let (host, client) = (app.engine.host(), connection.client());
     let _announced = announce(&app, id, &caller, &body);
-    let bytes = app
-        .kept_bodies
-        .charge(client, app.bodies.bytes(body).await?)?;
+    let bytes = app.kept_bodies.receive(client, body).await?;
     let copy = bytes.clone();
     let digest = app
         .threads

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use tagflow_api::{Code, CoflowId, FRAMES_HEADER, FlowId, FlowRange, PartitionRequest, limits};
 use tagflow_protocol::request::{self, Call, Column, PartitionQuery};
 use tagflow_store::Span;
@@ -30,7 +30,7 @@ const MOST_EXCERPTS: usize = 64;
 const GROUPS_AHEAD: usize = 2;
 
 /// In order, each flow of an answer with all the partitions that it has.
-type Flows = Arc<[(FlowId, Range<u32>)]>;
+type Flows = Vec<(FlowId, Range<u32>)>;
 
 /// Read a range of partitions from every sender
 ///
@@ -89,18 +89,23 @@ pub async fn read_partitions(
         request.anywhere,
     );
 
-    let (frames, locator) = (flows.len(), reading.clone());
+    let frames = flows.len();
+    let narrowing = Arc::new(Narrowing {
+        reading: reading.clone(),
+        flows,
+        wanted,
+    });
     let located = in_order::located(reading.clone(), ranges, window);
     let groups = located.flat_map(|group| stream::iter(group).chunks(MOST_EXCERPTS));
     // The client's shares are held until the answer ends.
     let shares = (listed, locates);
     let parts = groups.map(move |group| {
         let _ = &shares;
-        excerpts(locator.clone(), flows.clone(), wanted.clone(), group)
+        narrowing.clone().group(group)
     });
     let (body, _) = reading
         .clone()
-        .body(parts.buffered(GROUPS_AHEAD), connection)
+        .body(parts.buffered(GROUPS_AHEAD).flatten(), connection)
         .await?;
     Ok((
         [OCTETS],
@@ -144,51 +149,67 @@ fn flows_of(columns: &[Column], skip: usize) -> Flows {
     flows.into_iter().skip(skip).collect()
 }
 
-/// Narrows whole flows to the `wanted` partitions. A failure ends the answer, so nothing after one is read.
-async fn excerpts(
+/// Narrows whole flows to the wanted partitions.
+struct Narrowing {
     reading: Arc<Reading>,
     flows: Flows,
     wanted: Range<u32>,
-    mut group: Vec<Located>,
-) -> Vec<Located> {
-    let cut_of = |part: &Part| {
-        let (_, held) = &flows[flows.partition_point(|it| it.0 < part.flow)];
+}
+
+impl Narrowing {
+    /// If their indexes cannot be read at once, it gives the flows one by one. So none waits for a later
+    /// one, which may need its room.
+    async fn group(self: Arc<Self>, mut group: Vec<Located>) -> impl Stream<Item = Vec<Located>> {
+        let heads = group
+            .iter()
+            .map_while(|it| Some(self.head(it.as_ref().ok()?)));
+        let heads = Vec::from_iter(heads);
+        if !heads.is_empty() {
+            let Some(bytes) = self.reading.peek_at_once(heads).await else {
+                let one = move |located| self.clone().one(located).map(|it| vec![it]);
+                return stream::iter(group).then(one).boxed().right_stream();
+            };
+            let mut rest = &bytes[..];
+            for located in &mut group {
+                let Ok(part) = *located else { break };
+                let head;
+                (head, rest) = rest.split_at(self.head(&part).span.length as usize);
+                *located = self.excerpt(part, head);
+            }
+        }
+        stream::iter([group]).left_stream()
+    }
+
+    async fn one(self: Arc<Self>, located: Located) -> Located {
+        let part = located?;
+        self.excerpt(part, &self.reading.peek(self.head(&part)).await?)
+    }
+
+    fn cut_of(&self, part: &Part) -> Cut {
+        let (_, held) = &self.flows[self.flows.partition_point(|it| it.0 < part.flow)];
         let entry = |partition: u32| u64::from(partition.clamp(held.start, held.end) - held.start);
         Cut {
-            first: entry(wanted.start),
-            end: entry(wanted.end),
+            first: entry(self.wanted.start),
+            end: entry(self.wanted.end),
             last: entry(held.end),
         }
-    };
-    let heads = group
-        .iter()
-        .map_while(|it| it.as_ref().ok())
-        .map(|part| Part {
+    }
+
+    fn head(&self, part: &Part) -> Part {
+        let length = self.cut_of(part).head_bytes(part);
+        Part {
             leads: false,
             span: Span {
-                length: cut_of(part).head_bytes(part),
+                length,
                 ..part.span
             },
             ..*part
-        });
-    let heads = Vec::from_iter(heads);
-    if heads.is_empty() {
-        return group;
+        }
     }
-    let bytes = match reading.peek(heads).await {
-        Ok(bytes) => bytes,
-        Err(failure) => return vec![Err(failure)],
-    };
-    let mut rest = &bytes[..];
-    for located in &mut group {
-        let Ok(part) = *located else { break };
-        let (cut, head) = (cut_of(&part), rest);
-        rest = &rest[cut.head_bytes(&part) as usize..];
-        *located = cut
-            .excerpt(part, &head[..head.len() - rest.len()])
-            .ok_or_else(|| no_index(part.flow));
+
+    fn excerpt(&self, part: Part, head: &[u8]) -> Located {
+        (self.cut_of(&part).excerpt(part, head)).ok_or_else(|| no_index(part.flow))
     }
-    group
 }
 
 /// Among a flow's index entries, those at the ends of the wanted partitions, and its last.

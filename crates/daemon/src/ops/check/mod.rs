@@ -76,6 +76,7 @@ impl Finding {
 /// Only with `all_peers` does a finding depend on any one other host.
 pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding)) -> Result<()> {
     let config = Config::load(config_path)?;
+    config.api.load_certificate()?;
     let (own, address, hosts) = match &config.join {
         None => listed(&config, &mut report)?,
         Some(join) => joining(&config, join, &mut report)?,

@@ -9,6 +9,7 @@
 //! It sends and stores nothing. Keepers and movers read it, and `membership` agrees on it and spreads it.
 
 mod branch;
+mod companions;
 mod entry;
 pub(super) mod format_4;
 mod group;

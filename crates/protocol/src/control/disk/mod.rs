@@ -77,6 +77,8 @@ pub enum Key {
     Bare,
     /// What the verdict of a complete coflow says of this holder.
     Completed(Ticket),
+    /// A keeper's wall clock, in milliseconds.
+    Latest,
 }
 
 impl Key {

@@ -51,7 +51,11 @@ impl Control {
             unbound,
             binds,
             target: None,
-            via: self.members.steward_of(id),
+            via: self.members.steward_of(id).or(match origin {
+                // A steward that was silent for a moment may be heard again, and a keeper could only end its draft.
+                Origin::Member(ticket) => self.members.term_of(ticket),
+                _ => None,
+            }),
             avoid: None,
             hops: 0,
             began: Some(self.cx.now()),
@@ -284,8 +288,13 @@ impl Control {
                     self.on_lent(net, loan, share, silent);
                 }
             }
-            // After a lost quorum the keepers admit only what its issuer has told them of, and this call may have overtaken that.
-            Answer::Error(error) if current && call.may_outrun_issue && error == record::lost() => {
+            // After a lost quorum or wrong clocks the keepers admit only what its issuer has told them of, and this call
+            // may have overtaken that.
+            Answer::Error(error)
+                if current
+                    && call.may_outrun_issue
+                    && [record::lost(), record::blank()].contains(&error) =>
+            {
                 call.may_outrun_issue = false;
                 self.cx.rewatch(call.target.take(), None, call.closeness());
                 let at = self.cx.now() + self.cx.link().patience() / 4;

@@ -185,6 +185,7 @@ impl Keeper {
             holdings,
             bonds,
             remembered: self.remembered_since_loss(group),
+            latest_ms: cx.own_latest_ms(),
             lost: self.loss_date(cx, group),
             // With a copy it has taken no more pieces, whoever has answered since.
             is_partial: tenure.stored.is_partial || self.estate(cx, group) == Some(Estate::Partial),

@@ -1,7 +1,8 @@
 //! When a group lost a quorum, and which IDs that bars.
 //!
 //! Keepers' clocks may be slow at the loss, as after a machine's snapshot. So **a date also has an age, which no
-//! wall clock counts, and is never taken to be earlier than that age before the present.**
+//! wall clock counts, and is never taken to be earlier than that age before the present.** They may stay slow too, so
+//! **it is the [latest time](Context::latest_ms) that any of them knows of.**
 //!
 //! A quorum that was declared destroyed may only be cut off, and go on as a second cluster. So **once the chain
 //! has given one up, issued IDs bear the mark of that, and neither side admits those that the other has issued.**
@@ -22,7 +23,7 @@ const SAME_LOSS_MS: u64 = 60_000;
 impl LossDate {
     /// That of a loss which is found now.
     pub fn after(cx: &Context, earlier: Option<Self>) -> Self {
-        let ms = cx.wall_ms().max(earlier.map_or(0, |it| it.ms + 1));
+        let ms = cx.latest_ms().max(earlier.map_or(0, |it| it.ms + 1));
         Self { ms, age_ms: 0 }
     }
 
@@ -72,6 +73,22 @@ impl Keeper {
         {
             let date = LossDate::after(cx, self.loss_date(cx, group));
             self.raise_loss_date(cx, group, Some(date));
+        }
+    }
+
+    /// The keepers that showed the loss may have answered before one that knows a later time.
+    pub(super) fn correct_loss_date(&mut self, cx: &mut Context, group: GroupId) {
+        if let Some(date) = self.loss_date(cx, group)
+            && let ms = cx.latest_ms().saturating_sub(date.age_ms)
+            && ms > date.ms + SAME_LOSS_MS
+        {
+            self.raise_loss_date(cx, group, Some(LossDate { ms, ..date }));
+        }
+    }
+
+    pub fn keep_time(&self, cx: &mut Context) {
+        if !self.tenures.is_empty() {
+            cx.keep_latest();
         }
     }
 

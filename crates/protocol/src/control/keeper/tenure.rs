@@ -114,6 +114,7 @@ impl Keeper {
         for group in cx.groups().all() {
             self.enter_latest(cx, group, &[]);
         }
+        self.keep_time(cx);
         self.recall_soon(cx);
         self.retry_all_postponed(cx);
     }

@@ -100,6 +100,9 @@ pub struct RecallAnswer {
     /// It sent those from before this time only for a restock.
     #[n(4)]
     pub held_back_ms: u64,
+    /// See [`Context::own_latest_ms`](crate::control::context::Context::own_latest_ms).
+    #[n(5)]
+    pub latest_ms: u64,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -254,6 +257,9 @@ pub struct Sealed {
     /// When the group last lost a quorum.
     #[n(11)]
     pub lost: Option<LossDate>,
+    /// As in [`RecallAnswer::latest_ms`].
+    #[n(12)]
+    pub latest_ms: u64,
 }
 
 /// Follows all that a host of the last list has of the groups that were claimed.

@@ -242,3 +242,12 @@ pub fn cut_off(holder: HostId, to: HostId) -> Error {
     let message = format!("host {holder} cannot send its copy of the flows to host {to}");
     Error::new(Code::HostLost, message)
 }
+
+/// An old disk can have a copy of another version, and only the other flows could show that this one is not.
+pub fn unprovable(host: HostId) -> Error {
+    let message = format!(
+        "host {host} has a copy of the flow that may not be the verdict's, and the flows or sources that could prove it are \
+         lost or have changed. `tagflow rescue` there copies it out, unconfirmed"
+    );
+    Error::new(Code::DataLost, message).at(host)
+}

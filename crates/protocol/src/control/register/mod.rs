@@ -1,5 +1,5 @@
 //! The registers that a group's voters hold: CASPaxos, among voters that may have lost what they
-//! synced whenever they start. `docs/verdicts.md` has the argument.
+//! synced whenever they start. `README.md` has the argument.
 //!
 //! Invariants:
 //!

@@ -10,6 +10,7 @@ mod feeds;
 pub(super) mod footprint;
 #[cfg(test)]
 mod model;
+mod outline;
 pub(super) mod packed_call;
 pub mod routes;
 pub(super) mod sizes;
@@ -343,7 +344,7 @@ pub fn split(
     batch: Batch,
     wanted: impl Fn(HostId) -> bool,
 ) -> BTreeMap<HostId, Part> {
-    let mut parts: BTreeMap<HostId, Part> = BTreeMap::new();
+    let mut parts: FxHashMap<HostId, Part> = FxHashMap::default();
     // Where a host's sources for some targets are listed. Lone flows to one host share a list.
     let mut listed = FxHashMap::default();
     let mut first = 0u32;
@@ -406,7 +407,7 @@ pub fn split(
     for (host, part) in &mut parts {
         (part.batch, part.stake) = (number, stakes.remove(host).unwrap_or_default());
     }
-    parts
+    parts.into_iter().collect()
 }
 
 fn list_targets(receivers: &[Receiver], load: impl Fn(HostId) -> Option<u64>) -> Arc<Targets> {

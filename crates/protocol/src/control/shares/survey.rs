@@ -6,7 +6,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::record::Record;
-use crate::control::shares::sizes::{self, declared, groups, total};
+use crate::control::shares::outline::Outline;
+use crate::control::shares::sizes::{declared, total};
 use crate::manifest::Batch;
 use crate::request::Estimate;
 use crate::transport::{Basis, Line, Load, Profile, Size, Stake};
@@ -44,11 +45,11 @@ impl Survey {
             receivers: 0,
             mesh: false,
         };
-        if let Some(batch) = whole {
+        if let Some(batch) = &whole.map(Outline::of) {
             let mut hosts = Default::default();
             list_hosts(batch, &mut hosts);
             [profile.senders, profile.receivers] = hosts.each_ref().map(|side| side.len() as u32);
-            if sizes::bytes(batch).is_some() {
+            if batch.bytes.is_some() {
                 profile.size = Some(size(&loads(batch)));
                 profile.mesh = is_mesh(batch, &hosts);
             }
@@ -67,6 +68,7 @@ impl Survey {
 
     /// Every host's stake in the log's next batch.
     pub fn stakes(&mut self, batch: &Batch) -> BTreeMap<HostId, Stake> {
+        let batch = &Outline::of(batch);
         if self.profile.width().is_none() {
             list_hosts(batch, self.hosts.get_or_insert_default());
         }
@@ -85,8 +87,7 @@ impl Survey {
             let stretches = stretches(hosts.iter().map(|host| loads[host][1].work()));
             let mut line = self.line.take().unwrap_or_else(|| {
                 let first = stretches.iter().copied().fold(0, u64::saturating_add);
-                let estimate =
-                    (self.profile.size).filter(|_| !whole && sizes::bytes(batch).is_some());
+                let estimate = (self.profile.size).filter(|_| !whole && batch.bytes.is_some());
                 Line::new(first.max(estimate.map_or(0, |size| size.total)))
             });
             let (span, marks) = line.extend(&stretches);
@@ -118,7 +119,7 @@ fn stretches(work: impl Iterator<Item = u64> + Clone) -> Vec<u64> {
 }
 
 /// The sets of hosts that a batch's flows join together.
-fn islands(batch: &Batch) -> Vec<Vec<HostId>> {
+fn islands(batch: &Outline) -> Vec<Vec<HostId>> {
     fn root(parents: &mut FxHashMap<HostId, HostId>, mut host: HostId) -> HostId {
         loop {
             let parent = *parents.entry(host).or_insert(host);
@@ -131,7 +132,11 @@ fn islands(batch: &Batch) -> Vec<Vec<HostId>> {
         }
     }
     let mut parents = FxHashMap::default();
-    for (_, group) in groups(batch) {
+    for &(sender, receiver) in batch.pairs.keys() {
+        let [first, other] = [sender, receiver].map(|host| root(&mut parents, host));
+        parents.insert(other, first);
+    }
+    for group in &batch.others {
         let first = root(&mut parents, group.senders[0].host);
         let senders = group.senders.iter().map(|sender| sender.host);
         for host in senders.chain(group.receivers.iter().map(|receiver| receiver.host)) {
@@ -149,19 +154,17 @@ fn islands(batch: &Batch) -> Vec<Vec<HostId>> {
     islands.into_values().collect()
 }
 
-fn list_hosts(batch: &Batch, [senders, receivers]: &mut [FxHashSet<HostId>; 2]) {
-    for (_, group) in groups(batch) {
-        senders.extend(group.senders.iter().map(|sender| sender.host));
-        receivers.extend(group.receivers.iter().map(|receiver| receiver.host));
-    }
+fn list_hosts(batch: &Outline, [senders, receivers]: &mut [FxHashSet<HostId>; 2]) {
+    senders.extend(batch.senders());
+    receivers.extend(batch.receivers());
 }
 
-fn is_mesh(batch: &Batch, [senders, receivers]: &[FxHashSet<HostId>; 2]) -> bool {
-    if groups(batch).count() == 1 {
+fn is_mesh(batch: &Outline, [senders, receivers]: &[FxHashSet<HostId>; 2]) -> bool {
+    if batch.pairs.len() + batch.others.len() == 1 {
         return true;
     }
-    let mut pairs = FxHashSet::default();
-    for (_, group) in groups(batch) {
+    let mut pairs = FxHashSet::from_iter(batch.pairs.keys().copied());
+    for group in &batch.others {
         for sender in &group.senders {
             let remote = group.receivers.iter().filter(|r| r.host != sender.host);
             pairs.extend(remote.map(|receiver| (sender.host, receiver.host)));
@@ -181,10 +184,10 @@ fn size(loads: &BTreeMap<HostId, [Load; 2]>) -> Size {
 }
 
 /// What a batch puts on each host's uplink and downlink. Bytes count only if all are declared.
-fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
+fn loads(batch: &Outline) -> BTreeMap<HostId, [Load; 2]> {
     let none = Load {
         flows: 0,
-        bytes: sizes::bytes(batch).map(|_| 0),
+        bytes: batch.bytes.map(|_| 0),
     };
     let mut loads = FxHashMap::default();
     let mut add = |host: HostId, side: usize, flows: u32, bytes: u64| {
@@ -192,18 +195,14 @@ fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
         load.flows += flows;
         load.bytes = load.bytes.map(|sum| sum.saturating_add(bytes));
     };
+    for (&(sender, receiver), listed) in &batch.pairs {
+        add(sender, 0, listed.flows, listed.bytes[0]);
+        add(receiver, 1, listed.flows, listed.bytes[1]);
+    }
     // A host's entries in one group, and their bytes: as a sender, then as a receiver.
     let mut gross: FxHashMap<HostId, [(u32, u64); 2]> = FxHashMap::default();
-    for (_, group) in groups(batch) {
+    for group in &batch.others {
         let total = total(group).unwrap_or(0);
-        if let ([sender], [receiver]) = (&group.senders[..], &group.receivers[..])
-            && sender.host != receiver.host
-        {
-            // A listed flow, of which there may be very many.
-            add(sender.host, 0, 1, declared(sender.bytes, total, 1));
-            add(receiver.host, 1, 1, declared(receiver.bytes, total, 1));
-            continue;
-        }
         let entries = [group.senders.len(), group.receivers.len()];
         let senders = group.senders.iter().map(|s| (0, s.host, s.bytes));
         let receivers = group.receivers.iter().map(|r| (1, r.host, r.bytes));
@@ -272,6 +271,37 @@ mod tests {
             assert_eq!(marks, [0..5, 5..6, 6..32]);
         }
         assert!(!Survey::new(Some(&batch(&remote[..3])), None).profile.mesh);
+    }
+
+    #[test]
+    fn listed_flows_count_by_pair_as_they_would_one_by_one() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..500 {
+            let count = rng.usize(1..12);
+            let flow = |_| (rng.u32(..3), rng.u32(..5), rng.u64(..1_000));
+            let mut batch = batch(&Vec::from_iter((0..count).map(flow)));
+            batch.groups[0].senders[0].bytes.take_if(|_| rng.bool());
+            batch.groups[0].receivers[0].bytes.take_if(|_| rng.bool());
+            let singly = Outline {
+                pairs: Default::default(),
+                others: batch.groups.iter().collect(),
+                bytes: crate::control::shares::sizes::bytes(&batch),
+            };
+            let [ours, theirs] = [Outline::of(&batch), singly].map(|outline| {
+                let mut hosts = Default::default();
+                list_hosts(&outline, &mut hosts);
+                let (mut islands, is_mesh) = (islands(&outline), is_mesh(&outline, &hosts));
+                islands.sort();
+                (
+                    outline.bytes,
+                    format!("{:?}", loads(&outline)),
+                    islands,
+                    is_mesh,
+                    hosts,
+                )
+            });
+            assert_eq!(ours, theirs);
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use super::{Asked, End, Steward};
 use crate::HostId;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Op};
-use crate::control::record::{Log, Record};
+use crate::control::record::{self, Log, Record};
 use crate::request::{Code, Error, Verdict};
 
 /// Whether it has the shape that a steward relies on.
@@ -42,13 +42,10 @@ impl Steward {
     /// The keepers may have dropped the ID's tombstone. If no clock finds the ID old, it is as likely to be new.
     pub(super) fn on_expiry(&mut self, cx: &mut Context) {
         self.scrap_draft(cx);
-        let message = "this ID may have been used: its keepers have forgotten releases with later dates, as after \
-                       wrong clocks. Have a daemon issue a new ID, and submit under that";
         let is_young = !self.term.finds_id_old();
         for asked in self.parked.take() {
             if is_young && matches!(asked.ask.op, Op::Submit { .. }) {
-                let error = Error::new(Code::Conflict, message);
-                cx.answer(asked.from, asked.ask.call, Answer::Error(error));
+                cx.answer(asked.from, asked.ask.call, Answer::Error(record::blank()));
             } else {
                 self.parked.edit(|all| all.push_back(asked));
             }

@@ -64,6 +64,11 @@ impl Losses {
         self.are_quorum(votes) || record.predates_loss(self.last, self.lost_ms)
     }
 
+    /// Whether a lost quorum may have given a settled coflow's flows to holders that this record lacks.
+    pub fn may_hide_holders_of<V>(&self, record: &Record, votes: &Proposer<V>) -> bool {
+        self.are_quorum(votes) || record.was_admitted_before(self.last, self.last)
+    }
+
     /// Whether an ID that no keeper has a record of may have had one.
     pub fn may_hide_id<V>(&self, votes: &Proposer<V>) -> bool {
         (self.lost_ms.is_some() || self.are_quorum(votes))

@@ -1,5 +1,5 @@
 //! What a host makes of its records when it starts, in the present format or an earlier one.
-//! `docs/storage.md` says how they may change.
+//! `crates/store/README.md` says how they may change.
 //!
 //! Invariants:
 //!
@@ -124,6 +124,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Epoch(_) => is::<chain::Entry>(value),
         Key::Root => is::<RootCopy>(value),
         Key::Group(_) => is::<StoredTenure>(value),
+        Key::Latest => is::<u64>(value),
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<StoredSlot>(value),
         Key::Final(_) => is::<Final>(value),

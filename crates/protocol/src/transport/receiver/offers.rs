@@ -64,19 +64,17 @@ impl Receiver {
             handle
         });
         let flow = self.flows.get_mut(&handle).expect("a coflow's flows exist");
+        let epoch = demand.epoch;
+        if flow.abandoned {
+            return common.outbox.push(from, Frame::Later { sender, epoch });
+        }
         let Some(meta) = flow.meta.joined(meta) else {
             common.events.push_back(Event::Changed {
                 key: flow.stored_as(),
                 sender: from,
                 resized: flow.meta.length != meta.length,
             });
-            return common.outbox.push(
-                from,
-                Frame::Later {
-                    sender,
-                    epoch: demand.epoch,
-                },
-            );
+            return common.outbox.push(from, Frame::Later { sender, epoch });
         };
         flow.meta = meta;
         common

@@ -3,6 +3,7 @@
 mod brief;
 mod budget;
 mod bundles;
+mod bursts;
 mod due;
 mod golden;
 mod inlets;
@@ -355,6 +356,25 @@ fn an_offer_that_its_receiver_forgot_is_made_again() {
     net.hosts[1] = Transport::new(1, net.config.clone(), 99);
     net.hosts[1].open(net.now, profile);
     net.run_until(25 * SECOND);
+    net.assert_each_byte_stored_once();
+}
+
+#[test]
+fn so_is_one_that_came_between_its_flows_being_abandoned_and_forgotten() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    let ticket = net.start(&[0], &[1], 1000).ticket;
+    let flow = net.flows[0];
+    net.hosts[1].allow(ticket, 0);
+    net.run_until(SECOND);
+    net.hosts[1].abandon(flow.key);
+    let event = net.hosts[1].poll_event();
+    assert!(matches!(event, Some(Event::Abandoned { .. })));
+    net.hosts[0].cancel(net.now, flow.key);
+    net.hosts[0].send(net.now, flow);
+    net.run_until(net.now + 10 * MILLISECOND);
+    net.hosts[1].forget(flow.key);
+    net.hosts[1].allow(ticket, 1000);
+    net.run_until(net.now + 500 * MILLISECOND);
     net.assert_each_byte_stored_once();
 }
 

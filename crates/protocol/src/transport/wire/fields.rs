@@ -73,7 +73,7 @@ impl Six {
     }
 }
 
-/// Progress as it rides on offers, grants and data. `docs/protocol.md` gives the layout.
+/// Progress as it rides on offers, grants and data. `WIRE.md` gives the layout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Report(pub [u8; 8]);
 

@@ -1,4 +1,4 @@
-//! The transport's datagrams. `docs/protocol.md` describes them.
+//! The transport's datagrams. `WIRE.md` describes them.
 
 mod codec;
 mod fields;

@@ -1,16 +1,22 @@
 //! Passes a loan through less room than its flows take together.
 //!
 //! Once a loan is short of room, it deletes the flows that its read has had, and fetches only those that
-//! the read waits for. A read that takes them in order needs its next flow most, so the others give way to that.
+//! the read waits for. A read that takes them in order needs its next flow most, so later ones give way to that.
+//!
+//! A read may pause for ever. So a loan of several flows is short unless it leaves others far more room than it holds.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
 use super::Member;
 use crate::control::context::Context;
+use crate::control::member::resources::Resources;
 use crate::transport::Port;
 use crate::{FlowId, Run};
+
+/// How many bytes a loan leaves for each that it holds.
+const LEFT_FOR_EACH: u64 = 3;
 
 #[derive(Default)]
 pub struct Borrowed {
@@ -21,8 +27,7 @@ pub struct Borrowed {
     pub is_short: bool,
     /// Sources spend no flow, and have their own way to wait for room.
     pub is_for_sources: bool,
-    /// From then on the same flows, from the first that the read has not had, and the place of each.
-    line: VecDeque<FlowId>,
+    /// From then on the place of each.
     places: FxHashMap<FlowId, u64>,
     /// The flows that the read has had, and those of them that may still be on the disk.
     pub spent: BTreeSet<FlowId>,
@@ -50,33 +55,38 @@ impl Borrowed {
 }
 
 impl Member {
+    /// The room that there must be for so many more `flows`, which take `more` bytes.
+    pub(super) fn room_needed_for(&self, flows: usize, more: u64) -> u64 {
+        let held = self.room.charge.allowed;
+        let is_read_ahead = more > 0 && (held > 0 || flows > 1);
+        match &self.loan {
+            Some(loan) if is_read_ahead && !loan.is_for_sources => {
+                more.saturating_add(held.saturating_add(more).saturating_mul(LEFT_FOR_EACH))
+            }
+            _ => more,
+        }
+    }
+
     /// Frees what a loan can do without. Returns whether more room will come of that, or of its read.
-    pub(super) fn thin_loan(&mut self, cx: &mut Context, net: &mut Port) -> bool {
+    pub(super) fn thin_loan(&mut self, cx: &mut Context, all: &Resources, net: &mut Port) -> bool {
         let Some(loan) = &mut self.loan else {
             return false;
         };
         loan.is_short = true;
-        let order = loan.order.drain(..).flat_map(Run::flows);
-        for flow in order.filter(|it| self.incoming.contains_key(it)) {
-            loan.places.entry(flow).or_insert(loan.line.len() as u64);
-            loan.line.push_back(flow);
-        }
-        while loan.line.front().is_some_and(|it| loan.spent.contains(it)) {
-            loan.line.pop_front();
+        for (flow, place) in loan.order.drain(..).flat_map(Run::flows).zip(0..) {
+            loan.places.entry(flow).or_insert(place);
         }
         let mut unneeded = std::mem::take(&mut loan.kept);
-        let is_next_waiting =
-            (loan.line.front()).is_some_and(|it| self.room.waiting.contains_key(it));
+        let place_of = |flow| self.loan.as_ref()?.place_of(flow);
+        let waiting = self.room.waiting.keys().copied();
+        let awaited = waiting.filter(|&it| all.readers.wait_for(self.key_of(it)));
         // The room of what was last deleted takes a moment to come back.
         let is_stuck = self.room.retry_at.is_some_and(|at| at <= cx.now()) && unneeded.is_empty();
-        if is_next_waiting && is_stuck && self.saved > 0 {
-            unneeded.extend(
-                self.incoming
-                    .iter()
-                    .filter_map(|(&flow, it)| it.and(Some(flow))),
-            );
+        if is_stuck && let Some(next) = awaited.filter_map(place_of).min() {
+            let saved = (self.incoming.iter()).filter_map(|(&flow, it)| it.and(Some(flow)));
+            unneeded.extend(saved.filter(|&it| place_of(it) > Some(next)));
         }
-        let has_flows = self.saved > 0 && !loan.is_for_sources;
+        let has_flows = self.saved > 0 && self.loan.as_ref().is_some_and(|it| !it.is_for_sources);
         for flow in unneeded {
             if let Some(copy) = self.count(flow, None) {
                 net.forget(self.key_of(flow).with_copy(copy.number));

@@ -12,6 +12,7 @@ use super::repair::refetch_interval;
 use crate::control::context::Context;
 use crate::control::member::resources::Resources;
 use crate::control::message::{Shortage, ToSteward, Whereabouts};
+use crate::control::record::holdings::unprovable;
 use crate::control::shares::routes::wrong_host;
 use crate::request::{Code, Error};
 use crate::transport::Port;
@@ -20,25 +21,32 @@ use crate::{FlowId, HostId, Nanos, Run, Ticket};
 /// Longer than a request to the sources, a proof and a search take together.
 const PATIENCES_PER_REFUSAL: u64 = 16;
 
+fn refusal_end(cx: &Context) -> Nanos {
+    cx.now() + PATIENCES_PER_REFUSAL * cx.link().patience()
+}
+
 #[derive(Default)]
 pub struct Denials {
     /// The flows for the next question to the steward, and those of the present one. Each has its cause, unless nobody waits for it.
     unasked: BTreeMap<FlowId, Option<Error>>,
     asked: BTreeMap<FlowId, Option<Error>>,
     question: u64,
+    /// The flows that nobody waits for, which a place that was out of reach may have, and when to ask again.
+    postponed: Option<(Nanos, BTreeSet<FlowId>)>,
     borrowers: BTreeMap<FlowId, Borrower>,
     /// What each loan was last refused with, and until when that stands while the flow is looked for afresh.
     told: BTreeMap<(FlowId, Ticket), (Error, Nanos)>,
     /// The borrowers that have just come.
     new: Vec<FlowId>,
-    /// The flows that have come with wrong bytes since the verdict.
-    pub spurned: BTreeSet<FlowId>,
+    /// The hosts that a search has found each flow on, and whether they have since sent it with wrong bytes.
+    finds: BTreeMap<(FlowId, HostId), bool>,
 }
 
 struct Borrower {
     /// A later request is taken for another read's.
     until: Nanos,
     answer: Option<Error>,
+    loans: BTreeSet<Ticket>,
 }
 
 impl Member {
@@ -60,6 +68,11 @@ impl Member {
         causes.any(|it| it.get(&flow).is_some_and(Option::is_some))
     }
 
+    pub(super) fn is_being_sought(&self, flow: FlowId) -> bool {
+        let mut questions = self.denials.iter().flat_map(|it| [&it.unasked, &it.asked]);
+        questions.any(|it| it.contains_key(&flow))
+    }
+
     /// The flow's source has failed, so it is looked for elsewhere.
     pub(super) fn seek(&mut self, flow: FlowId) {
         self.denials
@@ -67,6 +80,51 @@ impl Member {
             .unasked
             .entry(flow)
             .or_default();
+    }
+
+    /// A source that has other bytes is not asked again, so nothing else would repeat the search.
+    fn seek_later(&mut self, cx: &Context, flow: FlowId) {
+        if self.copy_of(flow).is_none() && matches!(self.answer(flow), Some(Ok(_))) {
+            let at = cx.now() + refetch_interval(cx).max(cx.config().host_timeout / 4);
+            let postponed = &mut self.denials.get_or_insert_default().postponed;
+            postponed
+                .get_or_insert((at, BTreeSet::new()))
+                .1
+                .insert(flow);
+        }
+    }
+
+    pub(super) fn search_deadline(&self) -> Option<Nanos> {
+        Some(self.denials.as_ref()?.postponed.as_ref()?.0)
+    }
+
+    pub(super) fn seek_if_due(&mut self, cx: &Context) {
+        let denials = self.denials.as_mut();
+        let due = denials.and_then(|it| it.postponed.take_if(|it| it.0 <= cx.now()));
+        for flow in due.into_iter().flat_map(|it| it.1) {
+            if !self.is_at_hand(flow) {
+                self.seek(flow);
+            }
+        }
+    }
+
+    /// That host has sent wrong bytes after the verdict. Any other place may still have the right ones, and so may a
+    /// former copy on the host of a source that has changed.
+    pub(super) fn spurn(&mut self, flow: FlowId, sender: HostId) {
+        if let Some(denials) = &mut self.denials {
+            denials
+                .finds
+                .entry((flow, sender))
+                .and_modify(|it| *it = true);
+        }
+    }
+
+    fn has_tried(&self, flow: FlowId, host: HostId) -> bool {
+        let find = self
+            .denials
+            .as_ref()
+            .and_then(|it| it.finds.get(&(flow, host)));
+        find == Some(&true) || (self.copy_of(flow).is_some() && self.has_weighed((flow, host)))
     }
 
     /// The flow has come, so its cause is out of date.
@@ -167,12 +225,14 @@ impl Member {
         };
         let (asked, mut places) = (std::mem::take(&mut denials.asked), BTreeMap::new());
         for (runs, whereabouts) in &found {
-            places.extend(
-                runs.iter()
-                    .copied()
-                    .flat_map(Run::flows)
-                    .map(|flow| (flow, whereabouts)),
-            );
+            for flow in runs.iter().copied().flat_map(Run::flows) {
+                // A copy that has been of no use must not hide a place that has yet to answer.
+                let is_spent =
+                    matches!(*whereabouts, Whereabouts::At(host) if self.has_tried(flow, host));
+                if !is_spent || !places.contains_key(&flow) {
+                    places.insert(flow, whereabouts);
+                }
+            }
         }
 
         let unread = BTreeSet::from_iter(self.copies.doubted().map(|it| it.0));
@@ -181,13 +241,21 @@ impl Member {
                 continue;
             }
             let doubt = self.doubt_given(cx, unread.contains(&flow));
-            let is_spurned = self
-                .denials
-                .as_ref()
-                .is_some_and(|it| it.spurned.contains(&flow));
+            let is_spurned = match (places.get(&flow), &mut self.denials) {
+                (Some(&&Whereabouts::At(host)), Some(it)) => {
+                    *it.finds.entry((flow, host)).or_default()
+                }
+                _ => false,
+            };
             let (obstacle, is_lost) = match places.get(&flow).copied() {
                 Some(&Whereabouts::At(host)) if self.failure().is_some() => {
                     (Some(wrong_host(flow, host)), false)
+                }
+                Some(&Whereabouts::At(host))
+                    if self.copy_of(flow).is_some() && self.has_weighed((flow, host)) =>
+                {
+                    let is_final = cause.as_ref().is_some_and(|it| it.code == Code::DataLost);
+                    (is_final.then(|| unprovable(host)), true)
                 }
                 Some(&Whereabouts::At(host)) if !is_spurned && self.copy_of(flow).is_some() => {
                     let message = format!(
@@ -220,6 +288,10 @@ impl Member {
             }
             let guide = obstacle.clone().filter(|it| it.code == Code::WrongHost);
             let Some(cause) = cause.or(guide) else {
+                if obstacle.is_some_and(|it| matches!(it.code, Code::Unavailable | Code::HostLost))
+                {
+                    self.seek_later(cx, flow);
+                }
                 continue;
             };
             let error = match obstacle {
@@ -247,14 +319,17 @@ impl Member {
         error: &Error,
     ) {
         all.readers.refuse(cx, self.key_of(flow), error);
-        if let Some(it) = self
-            .denials
-            .as_mut()
-            .and_then(|it| it.borrowers.get_mut(&flow))
+        if let Some(denials) = &mut self.denials
+            && let Some(it) = denials.borrowers.get_mut(&flow)
             && it.answer.is_none()
         {
-            // It asks several times meanwhile.
             (it.answer, it.until) = (Some(error.clone()), cx.now() + cx.link().patience());
+            // A host with more patience than this one may not ask again by then.
+            for &loan in it.loans.iter().filter(|_| error.code != Code::WrongHost) {
+                denials
+                    .told
+                    .insert((flow, loan), (error.clone(), refusal_end(cx)));
+            }
         }
     }
 
@@ -292,11 +367,15 @@ impl Member {
     /// Its read ends only once every holder refuses in one turn, and each finds its refusal at its own time.
     pub fn tell_loan(&mut self, cx: &Context, flow: FlowId, loan: Ticket) -> Shortage {
         let shortage = self.tell_borrower(cx, flow);
-        let told = &mut self.denials.get_or_insert_default().told;
+        let Denials {
+            told, borrowers, ..
+        } = &mut **self.denials.get_or_insert_default();
+        borrowers
+            .entry(flow)
+            .and_modify(|it| _ = it.loans.insert(loan));
         match (&shortage, told.get(&(flow, loan))) {
             (Shortage::Lasting(error), _) => {
-                let until = cx.now() + PATIENCES_PER_REFUSAL * cx.link().patience();
-                told.insert((flow, loan), (error.clone(), until));
+                told.insert((flow, loan), (error.clone(), refusal_end(cx)));
             }
             (Shortage::Passing, Some((error, until))) if cx.now() < *until => {
                 return Shortage::Lasting(error.clone());
@@ -337,6 +416,7 @@ impl Member {
                     Borrower {
                         until,
                         answer: None,
+                        loans: BTreeSet::new(),
                     },
                 );
                 denials.new.push(flow);

@@ -335,6 +335,7 @@ impl Member {
             self.report_at = Some(cx.now());
         }
         self.forget_borrowers(cx);
+        self.seek_if_due(cx);
         self.retry_if_due(cx, all);
         self.repair_batches(cx, all, net);
         self.ask_for_terms(cx);
@@ -370,6 +371,7 @@ impl Member {
             self.proofs_deadline(),
             self.missing_terms.as_ref().map(|it| it.deadline()),
             self.review_deadline(),
+            self.search_deadline(),
             self.room.deadline(),
             self.tie.ask_at(),
             check_at,

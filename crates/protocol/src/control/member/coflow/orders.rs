@@ -110,7 +110,8 @@ impl Member {
             } else {
                 self.takes_no_more(cx)
             };
-        self.take_on(cx, all, net, share, undecided.then_some(again));
+        let sends = undecided && !has_gone_back;
+        self.take_on(cx, all, net, share, sends.then_some(again));
         if has_gone_back {
             self.hold_verdicts_flows(cx, all, net);
         }

@@ -48,14 +48,16 @@ impl Member {
     }
 
     pub(super) fn add_readings(&mut self, recorded: Vec<Reading>) {
+        let asked = self.read.iter().flat_map(|it| &it.asked);
+        let asked = BTreeSet::from_iter(asked.flat_map(|it| &it.flows).map(|it| it.0));
         for (flow, term) in recorded {
-            self.read
-                .get_or_insert_default()
-                .terms
-                .insert(flow, (term, true));
+            let read = self.read.get_or_insert_default();
+            read.terms.insert(flow, (term, true));
+            // Its readers must not wait for another call, which a record that has gone back would refuse.
+            let is_awaited = read.waiting.remove(&flow) || asked.contains(&flow);
             if let Some(copy) = self
                 .copy_of(flow)
-                .filter(|&it| !self.fits_reading(flow, it))
+                .filter(|&it| is_awaited || !self.fits_reading(flow, it))
             {
                 self.copies.question(flow, copy);
             }
@@ -205,8 +207,9 @@ impl Member {
                     next_at += cx.link().patience() / 10;
                     self.tie.seek(next_at);
                 }
-                let waiting = &mut self.read.get_or_insert_default().waiting;
-                waiting.extend(asked.flows.iter().map(|it| it.0));
+                let flows = asked.flows.iter().map(|it| it.0);
+                let unrecorded = Vec::from_iter(flows.filter(|&it| !self.may_be_read(it)));
+                self.read.get_or_insert_default().waiting.extend(unrecorded);
             }
         }
         if self

@@ -146,7 +146,9 @@ impl Member {
     }
 
     pub(super) fn may_fetch(&self, flow: FlowId) -> bool {
-        self.failure().is_none() || (self.repairs(flow.batch) && !self.is_revived(flow))
+        let is_of_use = !self.has_gone_back() || self.may_be_read(flow);
+        (self.failure().is_none() && is_of_use)
+            || (self.repairs(flow.batch) && !self.is_revived(flow))
     }
 
     fn fetch(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {

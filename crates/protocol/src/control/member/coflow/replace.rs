@@ -337,8 +337,8 @@ impl Member {
         } else if !self.is_decided() && !self.is_saved_batch(flow.batch) {
             self.blame(flow.batch, source_changed(flow, sender));
         } else {
-            if self.is_complete() {
-                self.denials.get_or_insert_default().spurned.insert(flow);
+            if let Some(sender) = sender.filter(|_| self.is_complete()) {
+                self.spurn(flow, sender);
             }
             // The sender checks again only if it has had the acknowledgement by then.
             self.fetch_at = Some(cx.now() + FIRST_RETRY);

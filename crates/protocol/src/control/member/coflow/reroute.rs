@@ -1,6 +1,6 @@
 //! Acts on what a reroute changes: gives up flows, aims sources at other hosts, and bars former senders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
@@ -21,8 +21,9 @@ use crate::{FlowId, HostId, Stamp};
 pub struct Rerouted {
     /// The position in the log just past the last.
     upto: u32,
-    /// The batches that they changed. It has had its first parts of those, though it may have no flow left.
-    batches: BTreeSet<u32>,
+    /// The batches that they changed, each with the position of its last change. It has had its first parts of those,
+    /// though it may have no flow left. A record that has gone back may bring earlier changes of other batches.
+    batches: BTreeMap<u32, u32>,
     gave_up: bool,
     /// See [`Member::former_bytes`] and [`Member::is_revived`].
     pub former_bytes: u64,
@@ -56,11 +57,13 @@ impl Member {
         let has_failed = self.failure().is_some();
         if (self.batches.as_ref()).is_some_and(|it| has_failed || it.is_dropped(batch)) {
             return true;
-        } else if let Some(change) = &part.change {
-            return change.position < self.routed();
+        }
+        let changed_at = (self.rerouted.as_ref()).and_then(|it| it.batches.get(&batch));
+        if let Some(change) = &part.change {
+            return Some(&change.position) <= changed_at;
         }
         let known = |index| self.incoming.contains_key(&FlowId { batch, index });
-        (self.rerouted.as_ref()).is_some_and(|rerouted| rerouted.batches.contains(&batch))
+        changed_at.is_some()
             // A copy's lot may have gained flows of the batch since.
             || (part.incoming().next().is_some_and(known) && (self.derived_from.is_none() || part.incoming().all(known)))
             || self.sources.has(part)
@@ -115,7 +118,7 @@ impl Member {
         send: bool,
     ) {
         let rerouted = self.rerouted.get_or_insert_default();
-        rerouted.batches.insert(batch);
+        rerouted.batches.insert(batch, change.position);
         rerouted.gave_up |= !change.leaving.is_empty();
         let flow = |index| FlowId { batch, index };
         for &(run, to) in &change.leaving {

@@ -4,6 +4,9 @@
 //! choose at most one. So **a holder stores the verdict that it has heard, and goes by that when the record has none.**
 //! Without one it serves what the record shows that readers have had, since any verdict counted those bytes.
 //! Any other copy may have been replaced, and its readers get `conflict`.
+//!
+//! The record may also name places that have had a flow and given it up, or closed the coflow at a failure. So **under
+//! it a flow moves only at the request of a holder that knows which bytes to expect.**
 
 use std::collections::BTreeSet;
 

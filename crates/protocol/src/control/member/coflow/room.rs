@@ -173,7 +173,7 @@ impl Member {
             self.room.waiting.clear();
         } else if let Err(error) = self.find_room(cx, all, uncovered) {
             // Flows that the transport has yet to drop still count as offered.
-            let is_thinned = self.thin_loan(cx, net);
+            let is_thinned = self.thin_loan(cx, all, net);
             let some_fit = self.keep_those_that_fit(cx, all, net);
             let may_pass =
                 is_thinned || some_fit || error.retry_after_ms.is_some() || net.reopens();
@@ -227,17 +227,16 @@ impl Member {
         };
         let (mut taken, mut fitting) = (0, 0);
         for &(is_unwanted, length, _) in &order {
-            let fits = taken < room && length <= room - taken && is_allowed(taken + length);
+            let needed = self.room_needed_for(fitting + 1, length.saturating_add(taken));
+            let fits = taken < room && needed <= room && is_allowed(needed);
             if is_unwanted != order[0].0 || !fits {
                 break;
             }
             (taken, fitting) = (taken + length, fitting + 1);
         }
         // A loan's flows that have their room get no credit either while any waits.
-        let has_stalled = self.room.retry_at.is_some()
-            && self.room.waiting_since + cx.link().patience() <= cx.now();
         let holds_up_others =
-            self.is_loan() && has_stalled && self.room.charge.allowed > self.room.saved;
+            self.is_loan() && !net.reopens() && self.room.charge.allowed > self.room.saved;
         if fitting == 0 && (order.is_empty() || !holds_up_others) {
             return false;
         }
@@ -267,10 +266,14 @@ impl Member {
         let tenant = self.limiting_tenant();
         // Its flows are also of use one at a time.
         let least = self.room.waiting.values().copied().min();
-        all.ledger
-            .check_size(cx, tenant, least.unwrap_or(self.room.offered))?;
-        all.ledger
-            .check_room(cx, tenant, (more, 0), Some(self.ticket))?;
+        let whole = if self.is_loan() { 0 } else { self.room.offered };
+        all.ledger.check_size(cx, tenant, least.unwrap_or(whole))?;
+        if let Some(least) = least.filter(|_| self.is_loan() && self.room.charge.allowed == 0) {
+            // Its reader is told only if not even one fits, and should then hear of that one.
+            (all.ledger).check_room(cx, tenant, (least.min(more), 0), Some(self.ticket))?;
+        }
+        let needed = self.room_needed_for(self.room.waiting.len(), more);
+        (all.ledger).check_room(cx, tenant, (needed, 0), Some(self.ticket))?;
         if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
             // The last reservations may not have been synced, and come back with their shares.
             return Err(all.ledger.no_space(cx, more));

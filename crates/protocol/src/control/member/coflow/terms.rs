@@ -5,7 +5,7 @@
 //! host knows a flow's term from a copy that it trusts, from its [proofs](super::proofs), or by finding
 //! which of its copies and those answers make its own sum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Member;
 
@@ -14,6 +14,7 @@ use crate::control::member::choice::choice_that_makes;
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::message::ToSteward;
+use crate::control::record::holdings::unprovable;
 use crate::control::record::sums::ContentSum;
 use crate::io::FlowCopy;
 use crate::request::{Code, Error};
@@ -33,7 +34,10 @@ pub struct Terms {
     known: BTreeMap<FlowId, Digest>,
     /// The answer to the last request for each flow, and when it came.
     answers: BTreeMap<FlowId, (Answer, Nanos)>,
-
+    /// The flows that have not been looked for elsewhere since their answers came.
+    unsought: BTreeSet<FlowId>,
+    /// By unproven flow and host, the term of a former copy that it has offered.
+    rivals: BTreeMap<(FlowId, HostId), Digest>,
     /// The copies on the shelf have been read for their digests.
     has_read_shelf: bool,
     /// No review starts before then, and whether one is owed.
@@ -90,6 +94,16 @@ impl Member {
         }
     }
 
+    /// Nobody vouches for that copy, but this host's sum may. [`Member::settle`] must follow.
+    pub(super) fn on_rival(&mut self, copy: (FlowId, HostId), term: Digest) {
+        self.terms.get_or_insert_default().rivals.insert(copy, term);
+    }
+
+    /// Whether that host's former copy has had its chance to make this one's sum.
+    pub(super) fn has_weighed(&self, copy: (FlowId, HostId)) -> bool {
+        self.terms.iter().any(|it| it.rivals.contains_key(&copy))
+    }
+
     /// [`Member::settle`] must follow.
     pub(super) fn on_answer_for(
         &mut self,
@@ -104,6 +118,7 @@ impl Member {
             terms.answers.insert(flow, (answer, cx.now()));
         } else if self.is_complete() && is_open {
             let terms = self.terms.get_or_insert_default();
+            terms.unsought.extend(answer.is_ok().then_some(flow));
             terms.answers.insert(flow, (answer, cx.now()));
             self.refuse_if_hopeless(cx, all, flow, None);
         }
@@ -281,6 +296,19 @@ impl Member {
         for flow in self.awaited(cx, all) {
             self.refuse_if_hopeless(cx, all, flow, failure.as_ref());
         }
+        self.seek_unsourced();
+    }
+
+    /// Looks for what a changed source cannot give, with no reader here too: a former copy or another holder may have a
+    /// lost flow, and its siblings may prove a saved one.
+    fn seek_unsourced(&mut self) {
+        let mut flows = std::mem::take(&mut self.terms.get_or_insert_default().unsought);
+        flows.retain(|&it| self.answer(it).is_some());
+        let is_due = |&it: &FlowId| self.has_spoilt_source(it) || self.copies.is_unproven(it);
+        for flow in Vec::from_iter(flows.extract_if(.., is_due)) {
+            self.seek(flow);
+        }
+        self.terms.get_or_insert_default().unsought = flows;
     }
 
     pub(super) fn is_right(&self, flow: FlowId, answer: &Answer) -> bool {
@@ -328,13 +356,16 @@ impl Member {
         }
     }
 
-    /// Those of the flow's copies, and then the one that its sender has now.
+    /// Those of the flow's copies here and elsewhere, and then the one that its sender has now.
     fn possible_terms(&self, flow: FlowId) -> Vec<Digest> {
         let others = self.copies.others(flow).map(|it| it.copy);
         let copies = self.copy_of(flow).into_iter().chain(others);
         let told = self.answer(flow).and_then(|it| it.as_ref().ok()).copied();
         let mut terms = Vec::new();
-        for term in copies.filter_map(|copy| term(flow, copy)).chain(told) {
+        let rivals = self.terms.iter().map(|it| &it.rivals);
+        let rivals = rivals.flat_map(|it| it.range((flow, 0)..=(flow, HostId::MAX)));
+        let held = copies.filter_map(|copy| term(flow, copy));
+        for term in held.chain(rivals.map(|it| *it.1)).chain(told) {
             if !terms.contains(&term) {
                 terms.push(term);
             }
@@ -390,7 +421,7 @@ impl Member {
             (_, None) => return,
         };
         let error = match error.code {
-            Code::DataLost if is_saved => unprovable(cx),
+            Code::DataLost if is_saved => unprovable(cx.host()),
             _ => error,
         };
 
@@ -421,6 +452,17 @@ impl Member {
         }
     }
 
+    /// The saved flows that neither its own sum, nor their sources or their siblings, have been able to prove.
+    pub(super) fn unprovable_flows(&self) -> impl Iterator<Item = FlowId> {
+        let failure = self.terms.as_ref().and_then(|it| it.failure.as_ref());
+        let has_failed = failure.is_some_and(|it| it.code == Code::DataLost);
+        let unproven = self.copies.unproven().take_while(move |_| has_failed);
+        let is_unsought = |flow| self.terms.iter().any(|it| it.unsought.contains(&flow));
+        unproven.filter(move |&it| {
+            self.has_spoilt_source(it) && !is_unsought(it) && !self.is_being_sought(it)
+        })
+    }
+
     pub(super) fn forget_answers(&mut self) {
         if let Some(terms) = &mut self.terms {
             (terms.answers, terms.failure) = Default::default();
@@ -433,14 +475,4 @@ impl Member {
             terms.answers.remove(&flow);
         }
     }
-}
-
-/// An old disk can have a copy of another version, and only the other flows could show that this one is not.
-fn unprovable(cx: &Context) -> Error {
-    let message = format!(
-        "host {} has a copy of the flow that may not be the verdict's, and the flows or sources that could prove it are \
-         lost or have changed. `tagflow rescue` there copies it out, unconfirmed",
-        cx.host()
-    );
-    Error::new(Code::DataLost, message).at(cx.host())
 }

@@ -246,26 +246,21 @@ fn there_is_one_chain_and_it_has_every_granted_change_whatever_fails() {
 fn ten_thousand_hosts_follow_joins_and_leaves_beside_dead_ones() {
     let mut network = Network::unstarted(0, 200);
     network.evict_after = 300 * SECOND;
-    let join = |host: HostId| Change::Join {
-        host,
-        machine: Machine::imagined(host, None),
-        stable: false,
-    };
-    let mut chain = Chain::clone(&network.first);
-    let changes = (200..10_000).map(join).chain([Change::AddToken(TOKEN)]);
-    let (parent, changes) = (chain.tip(), changes.collect());
-    chain.apply(&Entry {
-        parent,
-        id: 0,
-        changes,
-    });
-    let chain = std::sync::Arc::new(chain);
+    // The root must have chosen the chain. Voters that find a later epoch on empty disks wait for an operator.
+    (0..200).for_each(|host| network.start_from(host, Some(network.first.clone())));
+    network.change(0, Change::AddToken(TOKEN)).unwrap();
+    (200..10_000).for_each(|serial| _ = network.ask(0, admit(serial, false)));
+    network.run(10 * SECOND);
+    let chain = network.propose(0, Proposal::Confirm).unwrap();
+    assert_eq!(chain.active().len(), 10_000);
+    (0..200).for_each(|host| network.crash(host));
+    let warm = network.datagrams;
     for host in 0..10_000 {
         network.start_from(host, Some(chain.clone()));
     }
     network.run(10 * SECOND);
     assert!((0..10_000).all(|host| network.plane(host).is_confirmed()));
-    println!("cold start: {} datagrams", network.datagrams);
+    println!("cold start: {} datagrams", network.datagrams - warm);
     (7..10_000).step_by(50).for_each(|host| network.crash(host));
 
     let (began, before, mut longest) = (network.now, network.datagrams, 0);

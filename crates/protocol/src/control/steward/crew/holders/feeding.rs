@@ -56,7 +56,9 @@ impl Crew {
     ) {
         let lot = self.lot(name).expect("it has a copy");
         let (copy, parts) = (lot.copies[at].copy, &lot.parts[start..]);
-        if let Some(mut supply) = self.supply_to(record, copy.host, copy.ticket(record.ticket)) {
+        if let Some(mut supply) = self.supply_to(record, copy.host, copy.ticket(record.ticket))
+            && !record.has_gone_back()
+        {
             supply.flows = parts.iter().flat_map(Part::runs).collect();
             supply.stake = Some(Stake {
                 loads: [load_of(parts), load_of(&[])],
@@ -173,6 +175,7 @@ impl Crew {
         let is_wanted = |&flow: &FlowId| match record.verdict {
             Some(Verdict::Complete) => !is_holder,
             Some(Verdict::Failed(_)) => false,
+            None if record.has_gone_back() => false,
             // It may have been the receiver only before the batch was saved, and then no request goes there.
             None if self.batches.is_some() => true,
             None if self.awaits_opening(flow) => false,

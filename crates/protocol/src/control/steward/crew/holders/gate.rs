@@ -137,6 +137,7 @@ pub struct List {
     pub saved: Vec<Run>,
     /// See [`ToSteward::Stock`](crate::control::message::ToSteward::Stock).
     pub formers: Option<Vec<Run>>,
+    pub unprovable: Vec<Run>,
 }
 
 struct Witness {

@@ -8,7 +8,7 @@ use super::gate::{List, Place};
 use super::standing::answers;
 use crate::control::context::Context;
 use crate::control::message::{Order, ToMember, Whereabouts};
-use crate::control::record::holdings::out_of_reach;
+use crate::control::record::holdings::{self, out_of_reach};
 use crate::control::record::{Log, Record};
 use crate::request::{Code, Error};
 use crate::{FlowId, HostId, Nanos, Run, Ticket};
@@ -150,9 +150,15 @@ impl Crew {
                 holders
                     .searches
                     .insert((host, ticket, question.is_some()), search);
+                // The proof of an earlier question would go on to a search, in the place of this one.
+                if question.is_some() {
+                    holders.proofs.remove(&(host, ticket));
+                }
             }
             (None, Some(question)) => {
-                cx.tell_member(host, ticket, ToMember::Sought(question, Vec::new()))
+                let doubt = || (flows.to_vec(), Whereabouts::Lost(perhaps_elsewhere()));
+                let found = Vec::from_iter(self.may_lack_holders.then(doubt));
+                cx.tell_member(host, ticket, ToMember::Sought(question, found))
             }
             (None, None) => {}
         }
@@ -301,10 +307,17 @@ impl Crew {
             let flows = search.flows.values().flatten().copied().collect();
             unknown.push((flows, Error::new(Code::DataLost, message), true));
         }
+        if self.may_lack_holders {
+            let flows = search.flows.values().flatten().copied().collect();
+            unknown.push((flows, perhaps_elsewhere(), true));
+        }
         for (place, mut flows) in places {
             let host = place.host;
-            let Some(List { saved, formers }) =
-                search.asked.get(&place).and_then(|it| it.2.as_ref())
+            let Some(List {
+                saved,
+                formers,
+                unprovable,
+            }) = search.asked.get(&place).and_then(|it| it.2.as_ref())
             else {
                 if !cx.is_lost(host) {
                     flows.iter().for_each(|it| _ = lacking.remove(it));
@@ -336,6 +349,12 @@ impl Crew {
                     .flat_map(|it| it.flows()),
             );
             flows.retain(|it| listed.contains(it));
+            // It will never send those, so their readers must not wait for it.
+            let barren = BTreeSet::from_iter(unprovable.iter().flat_map(|it| it.flows()));
+            let barren = Vec::from_iter(flows.extract_if(.., |it| barren.contains(it)));
+            if !barren.is_empty() {
+                unknown.push((barren, holdings::unprovable(host), true));
+            }
             if (host, place.ticket) == seeker {
                 flows.iter().for_each(|it| _ = lacking.remove(it));
             } else if let Some(is_for_good) = self
@@ -358,7 +377,8 @@ impl Crew {
             }
         }
         if let Some(question) = search.question {
-            unknown.sort_by_key(|it| !it.2);
+            // The last word on a flow counts, and any hope outranks `data_lost`.
+            unknown.sort_by_key(|it| (!it.2, it.1.code != Code::DataLost));
             let unknown = unknown
                 .into_iter()
                 .map(|(flows, error, is_lost)| match is_lost {
@@ -388,6 +408,12 @@ impl Crew {
             .and_then(|it| it.reach.cut(cx, (place.host, to)));
         of_former.or(is_cut.then_some(false))
     }
+}
+
+fn perhaps_elsewhere() -> Error {
+    let message = "most of this coflow's keepers were restored or lost, so a host that its record has \
+                   forgotten may have the flow. Read it again once all hosts run";
+    Error::new(Code::Conflict, message)
 }
 
 fn passing(host: HostId, message: String) -> Error {

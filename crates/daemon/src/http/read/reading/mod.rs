@@ -1,6 +1,8 @@
 //! Flows are located, cut into loads of a good size for the disk, and read a few loads ahead of the
 //! socket.
 
+mod locating;
+
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -13,7 +15,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 use tagflow_api::{Code, CoflowId, FlowId, LEASE_HEADER};
 use tagflow_protocol::FlowKey;
-use tagflow_protocol::request::{self, Call, Caller, Lapse, Sight};
+use tagflow_protocol::request::{self, Call, Caller, Lapse};
 use tagflow_store::{Content, Reader, Span, Whole, crc};
 
 use super::loan::Loan;
@@ -32,8 +34,6 @@ const SHORT_LOADS: usize = 6;
 const LOAD_STEP_BYTES: u64 = 128 << 10;
 /// How often a load is read, with its flows fetched again in between, before the read fails.
 const ATTEMPTS: u32 = 8;
-/// How long a read that is being repaired goes on asking while its flow is unavailable.
-const RECOVERY: Duration = Duration::from_secs(3);
 /// How often a read under a lease that can delete flows makes sure that it still renews it.
 const RECHECK: Duration = Duration::from_secs(1);
 
@@ -127,98 +127,6 @@ impl Reading {
             Lapse::Never => "none",
         };
         [(LEASE_HEADER, lapse)]
-    }
-
-    pub async fn locate(&self, flow: FlowId) -> Located {
-        let mut since = None;
-        loop {
-            let located = self.locate_once(flow).await;
-            let Err(failure) = &located else {
-                return located;
-            };
-            if !self.may_pass(failure.refusal.0.code).await
-                || since.get_or_insert_with(Instant::now).elapsed() >= RECOVERY
-            {
-                return located;
-            }
-            tokio::time::sleep(RECOVERY / 100).await;
-        }
-    }
-
-    /// A read that may borrow outlasts the move or the reroute of the flow that it waits for.
-    async fn may_pass(&self, code: Code) -> bool {
-        if !matches!(code, Code::Unavailable | Code::WrongHost) {
-            return false;
-        }
-        let found_here = *self.found_here.lock().unwrap();
-        if let Some(flow) = found_here {
-            self.follow_if_moved(flow).await;
-        }
-        self.loan.is_open() || (code == Code::Unavailable && self.repairing.load(Relaxed))
-    }
-
-    /// Lets the read borrow, if a flow that it found here has since been moved. Before the verdict that is
-    /// a reroute, which its client must hear of.
-    async fn follow_if_moved(&self, flow: FlowId) {
-        let is_elsewhere = |it: Failure| it.refusal.0.code == Code::WrongHost;
-        if !self.loan.is_open()
-            && self.look([flow].into_iter()).await == [Sight::Unsaved]
-            && self.locate_once(flow).await.is_err_and(is_elsewhere)
-            && let Ok(request::Response::Status(status)) =
-                self.app.call(self.id, &self.caller, Call::Status).await
-            && status.verdict.is_some()
-        {
-            self.loan.open(&self.app, self.id, &self.caller);
-        }
-    }
-
-    /// What this host has of each flow now. A refusal is left for [`Self::locate`] to find.
-    pub async fn look(&self, flows: impl ExactSizeIterator<Item = FlowId>) -> Vec<Sight> {
-        let flows = Vec::from_iter(flows);
-        let call = Call::Look(flows.iter().copied().map(inward).collect());
-        match self.app.call(self.id, &self.caller, call).await {
-            Ok(request::Response::Looked(sights)) => {
-                let is_readable = |it: &(_, &Sight)| matches!(it.1, Sight::Readable(_));
-                if let Some((&flow, Sight::Readable(location))) =
-                    flows.iter().zip(&sights).find(is_readable)
-                {
-                    self.note_found(flow, location.lapse);
-                }
-                sights
-            }
-            _ => vec![Sight::Unsaved; flows.len()],
-        }
-    }
-
-    /// Asks again only if a look has not found the flow.
-    pub async fn locate_seen(self: Arc<Self>, flow: FlowId, sight: Sight) -> Located {
-        match Part::seen(flow, sight) {
-            Some(part) => Ok(part),
-            None => Box::pin(self.locate(flow)).await,
-        }
-    }
-
-    fn note_found(&self, flow: FlowId, lapse: Lapse) {
-        *self.found_here.lock().unwrap() = Some(flow);
-        self.connection.loosen_hold(lapse);
-        *self.lapse.lock().unwrap() = lapse;
-    }
-
-    async fn locate_once(&self, flow: FlowId) -> Located {
-        let call = Call::Locate { flow: inward(flow) };
-        let refusal = match self.app.call(self.id, &self.caller, call).await {
-            Ok(request::Response::Located(location)) => {
-                self.note_found(flow, location.lapse);
-                return Ok(Part::whole(flow, location));
-            }
-            Ok(_) => Refusal::stopping(),
-            Err(refusal) => refusal,
-        };
-        Err(Failure {
-            flow,
-            refusal,
-            within_flow: false,
-        })
     }
 
     /// Refuses to go on with a read that no steward could hear of in time.
@@ -477,22 +385,31 @@ impl Reading {
         Ok(before ^ up_to(span.offset + span.length)?)
     }
 
-    /// The bytes of parts that lead no frame, for the daemon's own use.
-    pub async fn peek(self: Arc<Self>, parts: Vec<Part>) -> Result<Vec<u8>, Failure> {
-        let bytes = parts.iter().map(|part| part.span.length).sum();
-        let room = self
-            .app
-            .read_ahead
-            .for_call(self.connection.clone())
-            .take(bytes);
-        let loads = self.load(Ok(Load { parts, room })).await;
-        match loads.map_ok(|it| it.chunks.concat()).try_concat().await {
-            Ok(bytes) => Ok(bytes),
+    /// The bytes of parts that lead no frame, for the daemon's own use, if all can be read now.
+    pub async fn peek_at_once(self: &Arc<Self>, parts: Vec<Part>) -> Option<Vec<u8>> {
+        let mut room = self.room_for(parts.iter().map(|part| part.span.length).sum());
+        room.ready().await;
+        let loaded = self.try_load(&Arc::new(parts), room.is_small()).await;
+        Some(loaded.ok()?.chunks.concat())
+    }
+
+    /// The same for one, which it has fetched again if need be.
+    pub async fn peek(self: &Arc<Self>, part: Part) -> Result<Vec<u8>, Failure> {
+        let mut room = self.room_for(part.span.length);
+        room.ready().await;
+        self.repairing.store(true, Relaxed);
+        match self.load_part(part, room.is_small()).await {
+            Ok(loaded) => Ok(loaded.chunks.concat()),
             Err(failure) => Err(Failure {
                 within_flow: false,
                 ..failure
             }),
         }
+    }
+
+    fn room_for(&self, bytes: u64) -> LoadMemory {
+        let mut allowance = self.app.read_ahead.for_call(self.connection.clone());
+        allowance.take(bytes)
     }
 
     /// The CRC-32C of the bytes that a part skips, once its first load has been read.

@@ -1,0 +1,23 @@
+//! Which hosts keep a session with each other, whether or not they have anything to say.
+//!
+//! **Two active hosts are *companions* if the cluster has few hosts, or if either is one of few stable ones.**
+
+use super::Chain;
+use crate::HostId;
+
+/// So a cluster has at most this many such sessions for each host.
+const FEW: usize = 256;
+
+impl Chain {
+    /// In ascending order. The host itself may be among them.
+    pub fn companions_of(&self, host: HostId) -> &[HostId] {
+        let (active, stable) = (self.active(), self.stable());
+        if !self.is_active(host) || stable.len() > FEW {
+            &[]
+        } else if active.len() <= FEW || stable.binary_search(&host).is_ok() {
+            active
+        } else {
+            stable
+        }
+    }
+}
