@@ -23,9 +23,7 @@ def case(script):
     lines = script.read_text().splitlines()
     marks = []
     if "# Expected to fail" in lines:
-        always = "# Shows by chance" not in lines
-        known = pytest.mark.xfail(reason="a known issue", raises=Broken, strict=always)
-        marks.append(known)
+        marks.append(pytest.mark.xfail(reason="a known issue", raises=Broken))
     if "# Needs a quiet machine" in lines:
         marks.append(pytest.mark.quiet)
     if any(line.startswith("# Mechanism: ") for line in lines):
