@@ -18,6 +18,11 @@ with Pool(6) as c:
     c.boot(limits(host_timeout_ms=8000))
     url, data, paths = submit(c, [(0, 1)], open=True, copies=2)
 
+    def has_no_handovers(host):
+        """Step 2 of the upgrade waits for that, since a dead voter would hold up its groups."""
+        left = c.call(host, "GET", "/v1/host")[1]["handovers_left"]
+        return left == c.membership(host)["groups_to_move"] == 0
+
     def restart():
         upgrade(c)
         time.sleep(2)
@@ -36,6 +41,7 @@ with Pool(6) as c:
     os.unlink(paths[0])
     assert c.command(0, "hosts", "remove", 1) is not None
     time.sleep(3)
+    assert until(lambda: all(map(has_no_handovers, c.daemons)), 120)
     assert until(lambda: read(c, second, url, 0, data) == "ok", 10)
     got = restart(), restart()
 rig.finish(got == ("ok", "ok"), f"after each start, host {second} gives {got}")

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # Expected to fail
-# Shows by chance
 """membership.md: a host drains "until `drain --cancel`" (F11).
 
 Both disks work at the cancel. The host is killed just after it, and starts with one disk late. Each disk is tried in turn.

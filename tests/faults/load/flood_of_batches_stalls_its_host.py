@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # Expected to fail
-# Shows by chance
 # Needs a quiet machine
 """A flood of batches slows the coflows that its host has admitted, or waits for seconds with no refusal.
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # Expected to fail
-# Shows by chance
 # Needs a quiet machine
 """A huge manifest must hold up no other coflow.
 

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 # Expected to fail
-# Shows by chance
 # Needs a quiet machine
 """At ten times the load that a cluster can take, its refusals leave stages under 80% of their peak.
 

@@ -82,7 +82,7 @@ def lose_writeback(disk, path, error=errno.EIO):
             file.fileno(), whole, whole, write_and_wait
         )
         disk.error = 0
-        assert failed
+        assert failed, "something else has written the file out"
         with contextlib.suppress(OSError):
             os.fdatasync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 # Mechanism: the store's files
 # Expected to fail
-# Shows by chance
 """storage.md: shared segments are "punched out within about 5 s".
 
 A lone host saves four flows of 8 MiB on Btrfs, which another program then fills. The first three are released, and each segment has bytes of the last.

@@ -24,7 +24,9 @@ TOKEN = "t" * 16
 with Cluster(4) as c:
     c.boot(
         lambda host, text: (
-            text.replace("[api]", '[api]\nlisten = "0.0.0.0:740%d"' % host)
+            text.replace(
+                "[api]", '[api]\nplain = true\nlisten = "0.0.0.0:740%d"' % host
+            )
             + '\n[[tenants]]\nname = "t"\ntoken = "%s"\n' % TOKEN
         )
     )

@@ -33,7 +33,9 @@ def run(command):
 
 def configure(host, text):
     text = (
-        text.replace("[api]", '[api]\nlisten = "0.0.0.0:7401"') if host == 1 else text
+        text.replace("[api]", '[api]\nplain = true\nlisten = "0.0.0.0:7401"')
+        if host == 1
+        else text
     )
     return text + '\n[[tenants]]\nname = "t"\ntoken = "%s"\nmax_bytes = %d\n' % (
         TOKEN,

@@ -12,6 +12,7 @@ import json
 import os
 import re
 import shutil
+import subprocess
 import sys
 from pathlib import Path
 
@@ -37,7 +38,7 @@ def move(old, new):
     for path in glob.glob(f"{home}/{old}/segment-*"):
         shutil.copy(path, f"{home}/{new}")
         os.unlink(path)
-    os.sync()
+    subprocess.run(["sync", "--file-system", home], check=True)
 
 
 def save():

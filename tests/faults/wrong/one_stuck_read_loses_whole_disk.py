@@ -55,8 +55,10 @@ with Cluster(4) as c:
                 (save(data), data) for data in (os.urandom(4000) for _ in range(40))
             ]
             files = glob.glob(bad.point + "/d/segment-[0-9]*")
-            held = b"".join(open(path, "rb").read() for path in files)
-            on_bad = [flow for flow in flows if flow[1] in held]
+            held = {path: open(path, "rb").read() for path in files}
+            on_bad = [it for it in flows if any(it[1] in h for h in held.values())]
+        # A segment that has only zeros for later writes is soon removed.
+        files = [path for path in files if any(it[1] in held[path] for it in on_bad)]
         first, others = on_bad[0], on_bad[-5:]
         for path in glob.glob(c.root + "/*"):
             os.remove(path)
