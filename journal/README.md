@@ -10,6 +10,15 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 |---|---|---|
 | The whole | [where-the-time-goes.md](where-the-time-goes.md) | The phases, the tail and the limit of the main job, on 4,250 real hosts |
 | | [speed-beside-0.6.0.md](speed-beside-0.6.0.md) | Six cases in turn with 0.6.0, after the first work on speed |
+| | [shelved-work.md](shelved-work.md) | What 0.8.0 takes from two unreleased trees, and what it leaves |
+| | [long-bursts.md](long-bursts.md) | A bulk flow's grant goes as one burst |
+| | [taking-turns.md](taking-turns.md) | What a stage waits for on fast links, and turns on busy cores |
+| | [wide-stages.md](wide-stages.md) | Where a wide stage's time goes |
+| | [cold-sessions.md](cold-sessions.md) | A first stage's sessions |
+| | [index-in-pages.md](index-in-pages.md) | A row for each small flow, and writes that wait for no ledger |
+| | [quiet-stages.md](quiet-stages.md) | Fewer datagrams gain little, and a build by a profile gains a sixth |
+| | [random-failures.md](random-failures.md) | Why tests failed at random |
+| | [absentees.md](absentees.md) | A power cut that kills one stable host |
 | Order | [rank.md](rank.md) | Bottleneck and width; pilot flows where sizes are unknown |
 | | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
 | | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |

@@ -55,7 +55,7 @@ Its `MountInfo::from_line` replaces the splitting of lines. Its reader of the wh
 | A read fails at a start | One of several disks then counts as missing. With only one, the daemon names the file and does not start. Only an error that stays while the rest of the file can be read counts as a bad sector. |
 | Crash or power cut | Recovery replays the journal, syncs the segments, and reads and checks only the frames that the index lacks. Torn pieces are ignored. Flows resume from the bytes held without a gap, and what lies beyond it is freed. |
 | Failed write or sync | The bytes are still in memory, and are written again: to another disk, or to a new segment once a trial write succeeds. A journal that failed starts again from a snapshot. A failed sync is never repeated, because Linux reports the loss only once. |
-| One of several disks keeps failing | It is out of use, which `GET /v1/host` and the log say, and is tried each second. The bytes that it can no longer read are [fetched again](../docs/storage.md#reading). |
+| One of several disks keeps failing | It is out of use, which `GET /v1/host` and the log say, and is tried each second. The bytes that it can no longer read are [fetched again](../docs/storage.md#faults). |
 | One of several disks hangs | After 0.5 s its writes are made on another. Once any call on it has lasted 10 s it is named, until it answers. A start then goes on without it. A read that has waited 10 s starts a refetch, or 2 s on a disk that has answered none for 10 s. Once four are stuck there, most do not wait at all. For a minute after one has ended late, reads wait up to a minute. While a read hangs, the host gives `unavailable` in place of any `data_lost`. |
 | No disk can be written for half of `host_timeout_ms`, as when one turns read-only | The host stops receiving. Its unfinished coflows fail with `no_space` and the cause, new ones are refused, and `/healthz` gives 503. It still sends and serves reads, also after a restart. It keeps records if its journal works, and else does not vote. It resumes when a write succeeds. |
 | No write of flows, or none of records, ends for `host_timeout_ms` | The same, until one does. A read of a lone disk gives `unavailable` once it has waited a minute. |

@@ -92,6 +92,21 @@ These scripts saved a coflow under a client's own ID after their lone host had l
 - `wrong/moved_copy_hides_its_original`, and its case `copy_moved_beside_its_original_is_hidden`: the save on the copy.
 - `wrong/one_of_two_moved_disks_ends_wait`: the save on one of the two moved disks.
 
+Spark's checks had [races](bugs/spark-checks-race-with-placement.md). Every assertion and limit stays.
+
+| Check | Change |
+|---|---|
+| `labels` | Its gated job is `held`, not `gated`, and it waits for a saved flow before it looks |
+| `pack_is_damaged` | It damages only packs of over 200 kB. It used to throw on one under 100 kB |
+| `executor_is_lost` | It ends once the successor has run a task |
+| `map_output_is_lost`, `packed_output_is_lost` | A file that Spark deletes during the search is passed over |
+| `disks_hang` | `spark.locality.wait` is 0, so that the host with the disk gets a reducer |
+| `host_crashes_while_readers_wait` | It crashes the host once the driver says that readers wait, not once the stage has a coflow |
+| `read_stalls_in_mid_flow` | Its relay is split, to share its plumbing |
+| `flow_changes_between_resumes`, outside CI | It wipes the reader's disk, and not every worker's. Three of four are a lost quorum, which now rightly gives `unavailable` before any flow is sent again. A reviewer had that case put back, as `flow_changes_as_all_disks_go` |
+| `one_daemon_dies`, outside CI | It runs with `keep=never`. It failed when the dead host's maps were all kept, so that only its own executor fell back. A reviewer had it put back at the default too, where either reason will do. There it passed one run of two: on crowded cores an executor fell back after a call took 4 s |
+| Every job | The driver waits 600 s for Spark's event queue, as for the job, where Spark's default is 10 s |
+
 ## The proof in hosts-that-return.md
 
 **Fewer than a quorum: it holds.** The destroyed and the unsealed are the voters less a quorum, or the destroyed alone. Its test plays 2, 3, 4, 6 and 9 hosts, and not "every such count among 2 to 9".
@@ -184,3 +199,86 @@ It also does not show that no design would do better: systemd's descriptor store
 | A paused mover | Fixed, with `a_mover_that_was_paused_makes_no_wiped_voter_pass_for_a_newcomer` |
 
 One new row may be in the wrong table. A receiver that gives its coflow's failure for a flow that it has (`known-issues.md:57`, seed 5002000809) is listed among false failures. It is not traced, has no test, and is a denial of the kind that the soak counts as a wrong answer.
+
+## With spares and hints
+
+A second reader, a model, judged by reading each test that changed after 2d06bebc. It found eight looser, and these were tightened again:
+
+| Test | What had gone, and what it has now |
+|---|---|
+| `a_slow_disk_is_a_wait_though_no_link_is_busy` | Exactly 11 of 21 seeds had met its median, and one stopped: a wait counts from the client's answer, which came 40 ms before the sync ended. A filter of seeds was undone. Its late source now comes after 30 s and not 3, and 17 of 21 meet the old check |
+| `random_loss_does_not_shut_a_racks_link` | A mean had replaced the fifth of 29 times. It is now the 25th of 145, at the same limit |
+| Four tests that counted datagrams, and `held_coflows_cost_probes_…` | They count hints again, or bound the rest as before. Malformed hints have a test |
+| `a_small_fleet_…` | Only a lost host's flows may have another sender or receiver |
+| The soak's kept sources; the upload tests | A waiver needs spares again; they call what the daemon calls |
+| `restarted_hosts_probe_dead_ones_for_ever` | It subtracts the fleet's pulse at rest, now measured once the start is over. That still excuses the few beats that used to count |
+
+Nobody but their author has read these repairs, the walk's `Unavailable` at a filled host and its late disk's room, or the wait in `power_cut_changes_unsynced_source`.
+
+## Against random failures
+
+[The causes](random-failures.md) are on their own page.
+
+| Test | Change |
+|---|---|
+| `kill_in_unanswered_call_fails_sound_file`, `missed_call_fails_sound_file` | They lock their unsynced files in memory too. The assertions stay |
+| `early_start_disowns_own_disk` | It syncs its own file system, and not the machine |
+| `a_seeded_workload_keeps_its_means_at_25_gbps` | Seeds 1 to 64 in place of 1 to 8, with the same limits and pins |
+| `random_loss_does_not_shut_a_racks_link` | The same seeds, on several threads |
+| `a_bad_sector_is_blamed_on_the_flow_that_lies_on_it` | It saves its flows one by one. The assertions stay |
+| Replays with `--chaos` | They fail no sync on a disk that has no journal yet. `seeded_faults_fail_a_sync_unless_that_would_stop_a_first_start` checks both sides |
+| `upgrade_keeps_retired_copy_of_failed_coflow` | Before the upgrade it also waits for the removed host's groups to move |
+| `cancelled_drain_returns_with_late_disk`, `full_btrfs_keeps_released_holes`, `spare_fails_stage_with_rewritten_source` | They try more often or wait longer for their bugs, and a pass now fails the run |
+
+## With the canvass
+
+| Test | Change |
+|---|---|
+| `exchange_room_trials_fail_other_jobs` | The other job came only after an admitted trial, and willing hosts now get none, so it never came. It now also comes after the batch. The assertion stays |
+| `exchange_fails_for_room_after_brief_pause`, `exchange_at_quota_picks_full_stand_in` | No longer expected to fail. They begin once every host has told its room |
+| `test_a_reader_that_the_daemon_cannot_see_holds_by_a_connection` | It counted all threads, so one of an earlier test that ended could fail it. It now names the one new thread, and waits for that to end |
+| `a_coflows_last_sync_holds_up_reads_and_worse_writes` | Ranked writes [no longer wait](order-at-a-disk.md#writes-that-wait-for-no-sync) for a sync. It is now `an_awaited_sync_holds_up_reads_and_upkeep_and_no_ranked_write`, and makes the calls themselves. `bulk_waits_only_its_share_of_the_time_however_many_writers_wait` is only renamed |
+
+## The chart on kubelets
+
+| Test | Change |
+|---|---|
+| `packaging/helm/check` | It ran the pods' commands by hand beside an API server. It now runs four kubelets, and adds a tenant's load, deleted pods, an upgrade and a leave. It no longer moves the founder to another address, which `tests/faults/chart` does |
+
+## Ten thousand hosts
+
+| Test | Change |
+|---|---|
+| `ten_thousand_hosts_follow_joins_and_leaves_beside_dead_ones` | It gave a made-up second epoch to empty disks, which is a wiped root, and that now waits for an operator. The founders now choose the chain, and then all 10,000 boot at once, only the founders with disks. No assertion or limit changed. [More](the-chain.md#a-cold-start-of-ten-thousand) |
+
+## With the third round of lost quorums
+
+A second reader rejected [the argument for an assumption on clocks](lost-quorums.md#clocks-that-are-slow-at-the-loss), and found five excuses too wide. The repairs follow this table.
+
+| Test | Change |
+|---|---|
+| `clocks_that_stay_slow_after_a_loss_admit_no_id_twice` | It passes, wants `conflict` and not any error, and has two more cases. The case that is left is a known issue's test |
+| `a_log_that_may_have_lost_sums_lets_only_bound_sources_be_sent` | It wanted unread flows sent under a record that has gone back, which cannot be told from sending handed-over ones again. It is now `…_has_no_unread_source_sent`, and wants none sent. `a_flow_that_was_read_is_fetched_again_…` shows the sending that remains |
+| The soak's checkers | [Six more excuses, and one for a hung write](soak-with-lost-quorums.md#a-third-round) |
+| The soak's faults | Where an absentee may be excused, a third keeper of six does not go back while a fourth is down. That broke A1 |
+| The golden files | Two messages have the keeper's time, and a disk has its record |
+
+| Repair | Change |
+|---|---|
+| `keepers_whose_clocks_stay_as_far_back_as_their_disks_admit_no_id_twice` | It moves from `assumptions.rs` to `known_issues.rs`, with the same steps, and its row is back |
+| `a_flow_whose_write_outlasts_the_failure_is_kept_and_served_after_a_restart`, and the excuse for a hung write | Both stay. The refusal that they allow is a known issue again, whose row names them |
+| `was_drafted_before` | Any ticket from before the loss passed. It must now have been that ID's before the loss, at a member or on a keeper's disk |
+| The excuse for a second fetch | It covered every discarded flow of a coflow that lost a quorum. A keeper that is left must now have a settled verdict, the flow's receiver must have been told to move its flows, and another host must have had that flow. It does not check that the record lacks the move |
+| `may_be_forgotten` | It counted unreleased IDs too, and now counts distinct released ones. It still begins at 1/64, which [is the real threshold](soak-with-lost-quorums.md#narrower-excuses). The manual says so, and the known issue is back |
+| `would_break_a1` | It counted wiped, copied and destroyed keepers. It now counts those with old records and no mark, of which a damaged journal that reads as an older one is a case. So more faults are injected |
+| `lasting_refusals` | One stream's refusal excused all streams. It now excuses only its own |
+
+Nobody but their author has read these repairs.
+
+## The four-step walk and a quiet script
+
+| Test | Change |
+|---|---|
+| The walk's `awaits_owner` | A complete coflow's reads may wait for its owner while its stand-in is dead. That named only host 5, and in two walks of four steps the steward had chosen its other spare. It now names the hosts that still have moved flows |
+| `spared_stream_overflows_its_receiver` | It wants some batches to stay. Of those with no size, a full host keeps only what it has saved, and on crowded cores that was nothing in 53 runs of 96. The readers' larger room had made it likelier. That case now waits for its first batch, and each waits until no host takes the emptied one for full. With 40 to 50 copies at once, 6 runs of 180 still failed. In the one that was looked at, all the declared batches had moved |
+| `large_sources_cause_overloaded` | A call now waits for its sums, so 585 of its 600 gave `unavailable` with `unbound`, and none `overloaded`. Such a coflow counts as admitted only if its status can then be read, and shows no failure |

@@ -36,3 +36,15 @@ On any other word, a host that has a whole copy in any state asks for its share 
 **Cost.** A host that misses the word, or restarts just then, costs two more writes and one more read-back. The shelf life doubles each time that it is missed, up to 16 times the link's patience.
 
 **Tests.** The walk's steps `Revert` and `Bring`, `walk/leftovers.rs` and `a_record_that_goes_back_and_forth_deletes_no_last_copy`.
+
+## A deletion that was none
+
+`verdict_drops_former_copy_for_silent_stand_in` began to fail, 48 times of 48, once a fetch from a sender that had left was refused at once. We took that for a lost copy, and undid the refusal.
+The script was wrong. It read the flow 1 s after the verdict, and then waited 15 s for the former receiver to free its copy. A trace of reads and stored bytes showed the order:
+
+| Seconds after the verdict | Another host serves the flow | The former receiver frees its copy |
+|---|---|---|
+| With the refusal | 2.9 | 3.6 |
+| Without | 22.5, after a read that waited 20 s | 23.9 |
+
+So the gate held in both, and the script had passed only because the deletion came after its 15 s. It now waits 40 s, and reads afterwards. The refusal is back.

@@ -200,7 +200,7 @@ In `beside` the other traffic takes a fifth less time than beside 0.2.0.
 | Serving after a crash, ms | 425 (305-433) |
 
 The bulk peaks and the crash are from `--runs 1`, three times, on 8 cores of a busy machine. A host that has been read in the last minute adds up to 64 MiB of
-[frames kept for readers](../docs/storage.md#reading). Memory grows with the flows that
+[frames kept for readers](../crates/store/README.md). Memory grows with the flows that
 a host holds, so several times as many pass 256 MiB. The index takes 32 bytes an extent, which is about
 330 MB for a terabyte of interleaved flows.
 

@@ -77,6 +77,7 @@ A record that has gone back was taken to lack things, and to be true in the rest
 | Count a keeper's loss as mended, if a request for a promise from before the loss reached it afterwards. The links repeat such messages to a new boot | A write names the boot whose promise its term has counted | None |
 | Lend an independent batch to a reader elsewhere. The loan was turned away and asked for again, which a tester found to spin a daemon | It lends nothing | A saved batch is read only at its holder |
 | Delete a batch by a drop that only the survivors had accepted | Its drops do not count | A dropped batch can be fetched again, and stays until the release |
+| Have flows sent to a receiver that had handed them over, or had closed the coflow at a forgotten failure and so stored its own flow twice | A flow moves only at the request of a holder that heard the verdict, or has its reading or its batch's fate | An unread flow that had not arrived is no longer there to be rescued. It still has its source |
 | Make members delete the flows of another ticket, which the lost quorum had chosen | They get `expired`, as with no record | Those flows wait for an operator |
 
 A saved fate or a reading that only the survivors accepted still counts. To give other bytes than the verdict's, its flow must also have been sent in a second version. No test or seed has shown that.
@@ -98,14 +99,28 @@ We first had the mover resign when a newcomer restarted. That failed the test, s
 A machine's snapshot brings its clock back too. The date now carries its age in running time, and counts as no earlier than that age before the present. So it follows a clock that is put right, also through moves. What follows is never stored, so a clock that is fast for a while does no lasting harm.
 The day of refusals is therefore a day of running time. A record also names the last loss that its admission knew of. Before, a minute's skew let a sleeping steward give a second verdict. Only between two losses is that still told by clocks.
 
-**What is left** is clocks that stay slow. Take two runs, in which the survivors have the same disks:
+For clocks that stay slow, a keeper stores its time every hour, and tells its mates of it in each recall and seal. A loss is dated by the latest that any of them knows.
 
-- In one, a client's own ID is admitted by the quorum alone. That is lost, and all keepers' clocks go back by two days and stay so. Two days later the client repeats its submission.
-- In the other, the clocks are right, and the quorum was lost two days before that ID's date. A client makes the ID then, and submits it for the first time.
+| Option | Why not, or what it costs |
+|---|---|
+| Each keeper goes by its own stored time | Two wiped keepers with slow clocks are a quorum, and admit the ID without the survivor |
+| A stored time counts for ever | One wild clock, years before, would refuse clients' own IDs for good after a loss |
+| **It counts for a day of running, and a mate's is never passed on** | Chosen. One unsynced record an hour at each keeper, and 9 bytes in those two messages. A clock that was fast in the day before a loss bars own IDs for that much longer |
 
-The keepers get the same messages at the same readings of both their clocks. A longer wait is beaten by slower clocks. So only to refuse clients' own IDs in that group for good would do, and with them any issued ID whose keepers restart before its submission. That would break programs that follow 0.6.0's documents, after one restore and for ever, so it is not built.
+**What is left** is a known issue: no keeper of the group has a right clock, or had one within a day before the loss, less what the ID was dated ahead. We first made that an assumption, by these two runs:
 
-One option is untried: to date the loss no earlier than the latest time that a survivor has stored. It would refuse the known issue's test for a finite time, and every own ID for longer after a clock that was fast. The two runs above need survivors that are as old as the slow clocks.
+- In one, all keepers are backed up, and run on for two days. They admit a client's own ID. They are then restored with their clocks, which stay two days slow. Two days later the client repeats its submission.
+- In the other, the keepers are restored just after the backup, with right clocks. A client makes the ID two days later, and submits it for the first time.
+
+The keepers have the same disks, and get the same messages at the same readings of both their clocks. A longer wait is beaten by older backups. So we concluded that only to refuse clients' own IDs in that group for good would do, and with them any issued ID whose keepers restart before its submission. That would fail the second run, in which nothing is wrong, and break programs that follow 0.6.0's documents after one restore and for ever.
+A survivor that has been down for those two days is the same as a backup. One that has run for over a day since its clock went back is the same as one whose fast clock was put right, which is the second option above.
+
+**A review rejected that proof.** An assumption needs a case where no refusal or wait would do. The two runs show only that the keepers cannot tell by themselves. The assumption's words also left out that an ID dated ahead shortens the day. So it is withdrawn, and its test is an expected failure in `known_issues.rs`. Neither option is built:
+
+| Option | Would it do? |
+|---|---|
+| After a lost quorum, refuse clients' own IDs until an operator states the time | Yes. The operator is there already for an acceptance, though not for a loss outside the root |
+| Date the loss by other hosts' clocks too | It might, where some host has not gone back. One fast clock among them would lengthen the refusals |
 
 The same pair shows why a submission cannot always get `expired`. An ID below the mark is a released one under clocks that went back, or a new one after clocks that were fast. `conflict` is true of both, so the guarantees now say that.
 

@@ -79,7 +79,72 @@ The smallest quarter lost 0.5 ms on the device. So bulk now waits for an eighth 
 
 The switches of these runs are patches in 15e2c9e4, which 71cc1be7 removes.
 
+## Where the device's time goes
+
+A later round traced the block layer through one calm run at full size, whose mean was 17.7 ms. The device is taken for one server.
+
+| Request | Count | µs each | Busy, ms |
+|---|---|---|---|
+| Flow bytes, of 1 MiB or more | 2,311 | 450 | 1,040 |
+| Fewer flow bytes | 779 | 250 | 198 |
+| The journal's frames, and other writes of a block | 932 | 83 | 77 |
+| Inodes, and other metadata | 3,830 | 97 | 371 |
+| Flushes | 2,609 | 77 | 201 |
+
+**A third of the device's time goes on syncs and records.** Of 2,638 syncs, 789 were the journal's. Hardly any shared a flush.
+
+We had put the higher rate of overwrites down to the device. It is the syncs. A bare program, in Gbps, as medians of four:
+
+| Two writers of 2 MiB | Appends | After `fallocate` | Overwrites |
+|---|---|---|---|
+| No sync | 32.0 | | 32.6 |
+| A sync for every four | 25.7 | 31.5 | 32.9 |
+| That, with two of them in each call; four | 33.6; 34.4 | | |
+| A sync for each | 24.9 | | 31.1 |
+
+Then real daemons, with a switch for each design, on three seeds. The builds had no LTO, and no bytes were read back. The *tail* is the mean time from a stage's last byte until its sync is reported.
+
+| Design | Means, ms | Smallest quarter | Tail | Requests |
+|---|---|---|---|---|
+| As it was | 23.5, 22.0, 79.1 | 12.2 | 10.2 | 11,231 |
+| No flow bytes are written. **A bound** | 12.5, 14.3, 16.1 | 7.0 | 0.6 | 3,557 |
+| Every segment overwrites an old file, as reuse does at best | 16.2, 17.7, 20.1 | 8.5 | 3.9 | 9,958 |
+| That, and a sync only flushes. **Unsafe** | 18.8, 17.1, 19.6 | 8.5 | 3.7 | 8,045 |
+| No sync in the middle of a coflow. **Unsafe,** and its loads shrank | 25.8, 24.9, 35.3 | 9.0 | 6.8 | 11,583 |
+| Two frames in a call | 66.5, 20.1, 94.2 | 15.5 | 16.6 | 9,612 |
+| One writer at the device | 19.9, 24.6, 31.1 | 8.7 | 6.4 | 9,644 |
+| One for each lane, and two frames in a call | 19.6, 120.9, 26.6 | 15.7 | 11.2 | 8,600 |
+| Three writers | 19.6, 22.4, 25.2 | 10.1 | 6.0 | 11,694 |
+| Bulk never makes way | 18.5, 21.3, 23.2 | 9.7 | 5.2 | 10,313 |
+| Not for records, and small batches gather for longer | 17.4, 18.3, 185.1 | 12.6 | 13.7 | 11,749 |
+
+The switches are a patch in c58614ed, which 4baa8a6b removes. **These means do not rank the designs.** Five runs of appends took three to ten times as long as their neighbours, and the host took time from only one of them. No overwriting run did that. Our guess is that the host was allocating its side of the disk, which frees what the guest discards.
+
+| What follows | Outcome |
+|---|---|
+| A request may span frames, while it lasts about a millisecond | **Kept,** for the bare program's rate. In that form it has run only in the store alone, on a busy machine, where it changed nothing beyond the noise |
+| `fallocate` ahead of a segment | Not built. It saves half a request for each sync on ext4 with no journal, and under a tenth on ext4 with one and on XFS. It would need its own account of room |
+| Reusing released segments | They [already are](store-reuse.md), but this case releases nothing. The third row is what that can give |
+| Zeros ahead of bulk, while the device is idle | Not built. It doubles what a disk is written, for hosts that release nothing |
+
+## Writes that wait for no sync
+
+Bulk that never made way was among the best rows of both tables above, and we had put that down to noise. So it ran again on eight new seeds, in shuffled order, on a quiet machine. The builds had thin LTO, and no bytes were read back.
+
+| Design | Means of `own-disk`, ms | Median over 495d06da's | Smallest quarter, median |
+|---|---|---|---|
+| 495d06da | 18.2, 25.3, 20.9, 20.8, 15.3, 20.7, 20.3, 22.9 | | 8.4 |
+| As it was | 17.3, 19.0, 19.7, 19.5, 17.9, 21.3, 43.7, 18.9 | 0.95 | 8.5 |
+| **No waits for syncs** | 17.2, 16.2, 17.3, 16.4, 16.4, 17.5, 17.8, 18.7 | 0.84 | 7.9 |
+| Requests three times as long | 17.8, 16.5, 20.4, 15.8, 14.8, 17.3, 17.5, 19.0 | 0.85 | 7.7 |
+| Both | 18.1, 15.6, 18.4, 15.3, 16.4, 19.1, 343.1, 19.7 | 0.90 | 8.1 |
+| No waits, and a load is one request | 17.7, 16.8, 18.1, 16.0, 14.6, 17.0, 16.7, 16.4 | 0.82 | 8.0 |
+
+Without the waits it was quicker on all eight seeds, by 13% at the median, and so were its smallest stages on five. The device idles during a wait, and the backlog that this leaves delays short stages too.
+**So ranked writes no longer wait for syncs.** Reads and upkeep still do. Longer requests gain about as much alone and little on top, and the model above shows what they cost a slow device, so they were not kept.
+A slow device was not timed without the waits. The switches are in `figures/disk-switches.patch`.
+
 ## What stands in the way
 
-The smallest quarter takes 7 ms with no disk at all, and 9 with one. The rest of the gap to memory is the device's rate, which only overwrites raise here, and this case releases nothing to overwrite.
-This device does best with one request at a time, and the model with two. A store that measured whether the second adds any rate could have both.
+With no flow bytes written at all, the mean is 14 ms, and the smallest quarter takes 7. The aim of 0.65 of 495d06da's mean is about 15 on a calm machine.
+Overwrites leave 3.7 ms more than that bound. This device serves one request at a time, and is no faster than the link, so each of a sync's two or three requests waits behind a millisecond of other bytes.

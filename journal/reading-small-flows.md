@@ -89,3 +89,19 @@ What is left is CPU. Filling the page cache takes a fifth of it, the copy out of
 
 Huge pages in the cache would help most. In a script, mapping 2 MiB and calling `MADV_HUGEPAGE` and `MADV_POPULATE_READ` filled the cache with 3.2 MB for 0.1 ms of CPU, against 1.25 for advice, and in a third of the time.
 We did not keep that. As we recall the kernel's code, a fault that meets a bad sector reads it again while holding the lock on all of the process's maps, so a failing disk could stop every thread. That was not tested.
+
+## Remembering what was read ahead
+
+Each load asked the kernel again whether its neighbourhoods were cached, and woke a thread for stretches that were already on their way. The store now remembers those for 250 ms.
+These are 600 calls each, in turn, on 32 virtual EPYC cores that lost some of their time.
+
+| ms | Mean | Median | CPU |
+|---|---|---|---|
+| 495d06da | 4.13 | 3.90 | 6.25 |
+| Before | 3.81 | 3.15 | 6.92 |
+| **Remembered** | 3.44 | 3.15 | 6.58 |
+| And two stretches ahead; four | 3.44; 3.56 | 3.08; 3.03 | 6.64; 6.88 |
+| And eight loads | 3.48 | 3.22 | 6.83 |
+| And flows go to the socket uncopied | 3.87 | 3.50 | 6.67 |
+
+**That is 1.2 times the rate, and the aim of 1.5 is still missed.** A call wakes about fifteen threads, and copies its bytes three times in the daemon.

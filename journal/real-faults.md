@@ -115,7 +115,7 @@ Each has a test on real processes, under `crates/tagflow/tests`.
 for seed in $(seq 201 220); do tagflow replay rack.jsonl --scale-link 0.25 --chaos $seed; done
 ```
 
-[local-cluster.md](../docs/local-cluster.md#seeded-faults) lists the faults and the checks. Each seed ran once, alone on its machine.
+[local-cluster.md](../tools/sim/src/chaos/README.md#on-real-daemons) lists the faults and the checks. Each seed ran once, alone on its machine.
 
 | Result | |
 |---|---|

@@ -157,7 +157,7 @@ Every disk has a copy of the journal. A record is synced to one of them, and to 
 The others catch up within a second, or at a clean stop. No space is freed until every working copy knows that it may be.
 
 A daemon starts as long as one directory can be read, and disks may leave and return in any order, at a start or while it runs.
-Flows with bytes on a missing disk are fetched again, as [copies that cannot be read](../docs/storage.md#reading). So each stays until its
+Flows with bytes on a missing disk are fetched again, as [copies that cannot be read](../docs/storage.md#faults). So each stays until its
 replacement is saved, and can be read if the disk returns before then.
 A cluster of one host has no peer to catch up from, so there older coflows [wait for a disk](../docs/guarantees.md#what-may-fail) that was missing at the start.
 

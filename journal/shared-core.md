@@ -190,7 +190,7 @@ The script holds each figure to a bound, and marks those that are out of it, whi
 
 The first row is harder than `rack`, on which control [stays under 1%](../docs/performance.md#control-traffic).
 
-These are **real**, at 1 Gbps: the medians of three or five runs of each [case](../docs/versus-tcp.md#tagflow-links), with queues of 1, 5 and 20 ms.
+These are **real**, at 1 Gbps: the medians of three or five runs of each [case](../tools/lab/README.md#tagflow-links), with queues of 1, 5 and 20 ms.
 
 | Case | Tagflow's share | The greedy cubic flow's | The same beside cubic |
 |---|---|---|---|

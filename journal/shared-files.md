@@ -44,7 +44,7 @@ The sender first said that its debt was paid as soon as no check was under way. 
 ## The rules in detail, in 0.5.0
 
 A coflow completes only with one version of each path. A later source costs nothing if it shows the file unchanged: by its times, where any write would have moved them, or by
-an inotify watch, which is kept until the seal. Otherwise the sender **owes a check**. That is so for a file that grows or is filled between batches, stays open, or [can hide a writer](../docs/sources.md#writers-that-cannot-be-seen).
+an inotify watch, which is kept until the seal. Otherwise the sender **owes a check**. That is so for a file that grows or is filled between batches, stays open, or [can hide a writer](../docs/sources.md#late-sources).
 
 1. The register notes the debt before the new source is offered. From then on the sender has work left, so its death fails the coflow unless it is rerouted.
 2. At the seal, or when no source has added to the debt for a while, the sender reads the earlier sources again and compares their sums. That while is a second at first, and doubles with each round.

@@ -38,13 +38,27 @@ That last restriction was not timed.
 
 **Timers.** After any job, a thread set a timer of 20 ms, in case a trickle's next batch needed one. It now does so only in a trickle. With a stage every 30 ms, the store's wake-ups went from 92 to 90, which is within the noise.
 
+## Zeros in the journal
+
+We had left the journal's files alone, since they are overwritten after their first round. But a file doubles whenever the records outgrow it, so on a host that is filling up most commits are in a first round.
+The files now get zeros as they grow, up to 16 MiB each. That limit was not swept.
+
+`measure DIRECTORY records` commits 2,000 new records of 1 kB, one by one. These are three runs in turn on loop devices. The machine was very busy, so trust the counts.
+
+| For each commit, before and after | Flushes | Writes | CPU, µs | Time, µs |
+|---|---|---|---|---|
+| ext4 | 1.78, **1.01** | 2.8, 2.0 | 261 to 274, 166 to 227 | 1,154 to 2,353, 421 to 885 |
+| XFS | 1.78, **1.01** | 2.0, 2.0 | 196 to 227, 165 to 190 | 506 to 681, 445 to 578 |
+| ext4 with no journal | 1.01, 1.01 | 3.3 to 3.6, **2.3 to 2.4** | 389 to 406, 210 to 313 | 1,550 to 2,826, 1,265 to 1,977 |
+
+The kernel counts a flush as a write too. So with a journal or on XFS a commit is now one write and one flush, which is the least that a device with a cache and no forced writes allows.
+
 ## What was not built
 
 | Idea | Why not |
 |---|---|
-| `RWF_DSYNC` | It saves a system call, and no sleep (above) |
+| `RWF_DSYNC` | It saves a system call, and no sleep (above). It would save the flush on a device that takes forced writes (FUA), but we had none to time or to cut the power of |
 | `io_uring` | Not measured. The kernel gives each `fsync` to a thread of its own, so the hand-off would only move. Containers often forbid it |
-| One flush of one file for all that waits on a device | It is sound only where overwrites go straight to one block device, which Btrfs, NFS and FUSE do not promise. The block layer already merges flushes that wait together |
+| One flush of one file for all that waits on a device | It is sound only where overwrites go straight to one block device, which Btrfs, NFS and FUSE do not promise. It spares only the inode's write where there is no journal. As an unsafe probe it took a fifth off the requests of [`own-disk`](order-at-a-disk.md#where-the-devices-time-goes), and nothing off its mean |
 | A stage's data and its record in one write | Hops lie between them: the member's record comes before the bytes, and the vote after the report. A frame already names its coflow, so only the protocol decides whether bytes wait for the first |
-| Zeros in the journal's files | They are overwritten after their first round. A file that shrinks and grows again pays that round anew, which was not measured |
 | One write for a receiver's whole share | An earlier probe saved one sync of 18 and 2% of the time, and made a stage of 5 MB slower |

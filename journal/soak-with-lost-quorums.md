@@ -49,19 +49,77 @@ Four faults were the soak's own:
 - It took the ticket in a withheld release for a second admission, though that was a draft from before the loss.
 - It took `data_lost` for false beside a copy that nothing can prove. It now excuses that if the error says so.
 
+## A settled record can lack holders
+
+Seed 5030001246 gave `data_lost` for a flow that a host still had. Its verdict was settled, so it stood. But a repair had made another copy afterwards, and only the lost keepers had listed that.
+The holder asked for its share 0.4 s later, and the next read worked. A script with that holder paused shows the same every time: `restored_record_calls_no_moved_flow_lost`.
+
+Waiting would not do, since nobody knows whom to wait for. So a search under a record from before a lost quorum never ends in `data_lost`: it gives `conflict`, which says to read again once all hosts run. A cluster that has only ever had one host is exempt.
+
+## A dropped batch that comes back
+
+Seed 5030005902 ended a daemon with a panic. A record that has gone back doubts its drops, so shares then have a dropped batch's reroutes too. A member took every reroute below its latest for one that it had had. It skipped the change that gave it a source, and applied the one that took that source away. It now keeps the position for each batch.
+
+## A third round
+
+The old seeds had moved, so we ran fresh ones from 5100000000 and traced every failure, with each control message printed. The code before this round failed 10 of its first 5,700 or so.
+Few of the causes need a lost quorum. It only makes old disks and lost proofs common. Seeds move with any change of the packet stream, so these hold only for the code that each was found on.
+
+| Seeds, from 5100000000 | How it showed | Cause | Fix |
+|---|---|---|---|
+| 810 | A flow was stored twice | Its receiver had closed the coflow at a failure that the record forgot. An order to feed another host opened that ticket again, with no flow counted as saved | [Such a record moves no flow unasked](lost-quorums.md#what-a-surviving-record-may-not-do) |
+| 10636 | `data_lost` beside a sound former copy | Wrong bytes from the source made the holder distrust every place | It distrusts only the host that a search named, and that then sent wrong bytes |
+| 1371, 4300 | A read spun | A share brought its reading. The receiver asked to have that recorded anyway, which a record that has gone back refuses | A share's readings serve their readers |
+| 1039, 4479 | A read waited without end | Another holder listed a copy that it could not prove, and so never sent. It asked the flow's siblings only for readers of its own | It asks them whenever the source has other bytes, and lists what it has failed to prove |
+| 26178, 27130, 30474 | `unavailable` for good | A holder's unproven copy kept it from taking a former copy, and it ignored that one's digest | The digest is one more candidate for its own sum. If none fits, the read ends |
+| 11214, 11530, 12313 | A copy was never repaired | With a changed source, only a reader made a holder search | It searches by itself, and again while a place is out of reach |
+| 23303 | A read waited without end | A proof of an old question replaced the search for the new one, which then got no answer | A new question ends the old proof |
+| 11137 | A read with `anywhere` never ended | A holder kept its refusal for its own patience, and the borrower's was longer | It keeps it for each loan that has asked |
+| 4168 | A host counted as having lost state for good | A write mended its last register, and only other events reviewed the loss. That could also have made up a lost quorum | Each change of a register reviews it |
+| 4200800958 | An issued ID got `conflict` after fast clocks | Its submission overtook the issuer's word. We had filed it as a documented refusal | It is repeated once, as after a lost quorum |
+
+Each has a test that failed first, but for 23303, 4168 and the order of answers in 30474. Five attempts at a test for 4168 passed without the fix, and were dropped. Seeds 3530 and 5672 were stuck reads that passed after these fixes, and were not traced to their ends.
+
+| The soak's own faults | Now |
+|---|---|
+| 702: a handed-over receiver's reroute gives `conflict`, as `docs/copies.md` says | Allowed if that host was told to move its flows |
+| 5339: a settled record forgot a move, so the former holder fetched its flows again. The heir had been restored, so that was needed | Allowed for flows that were given up before the loss |
+| 22437: a release showed a draft that had lost its race with no member | A draft is known by its time too |
+| 17216: `host_lost` for a source that is a saved flow, whose loan had no room | Allowed once that refusal has been judged true. The manual now says so |
+| 6500000015: a host was full, but one of its coflows was a copy that it only fed | That one is counted |
+| 6500001340: three keepers went back unmarked beside an absentee, which breaks A1 | The third keeps its disk |
+| A client's own ID after fast clocks | `conflict` is allowed if more later IDs exist than a recall brings |
+
+### A hung disk
+
+"A receiver whose disk had hung gives the coflow's failure for a flow that it has" did not come back in 30,000 seeds. We guessed its cause by reading, made three disks hang in every seed, and it showed once in 1,500.
+The flow's last write began before the failure and ended 7.6 s after it, and the hosts that had saved it in time were wiped. So the read got what 0.6.0's manual promises: it "fails if the coflow fails first". The checker allowed such a write 5 s, and now allows it the hang.
+The bytes stay, and are served after a restart, which a test shows. To serve them sooner, the transport would have to follow a closed coflow's writes. That is not built.
+
+A review put this back among the known issues. The cause is a guess, since the first seed was never traced. And `docs/api.md` says that a failed coflow's saved flows can be read, so the test pins a bug, and the wider excuse hides it from the soak.
+
+### Narrower excuses
+
+A review found the excuse for a client's own ID too wide, since it begins at 1/64 of the tombstones, where the manual had said three quarters. By the code, 1/64 is the real threshold. A recall brings only the latest 4,096 tombstones and those that are not old by the clocks. The keeper that asked then doubts every earlier ID, though its mates still have the rest. So a sound ID is refused early, which is a known issue again.
+
+That excuse and four others [were narrowed](changed-tests-of-0.7.0.md#with-the-third-round-of-lost-quorums). Afterwards none failed of 1,000 fresh seeds with a lost quorum, from 5200000000, nor of 500 with spares, from 6500200000. So few seeds would often miss faults as rare as those below, whose three seeds still fail. Seeds 5339, 17216, 22437 and 6500001340 pass, but we did not check that they still reach their excuses.
+
 ## What is left
 
-Seeds move with any change of the packet stream, so these hold only near the commit that wrote this.
+| Code | Fresh seeds | Failed |
+|---|---|---|
+| Before the third round | About 5,700 with a lost quorum | 10 |
+| With its first fixes | 3,000 | 5 |
+| With later ones, in eight builds | 24,000 | 6, all traced above |
+| With all | 4,000 | 1 |
+| With all | 1,500 with spares | 2 |
+
+The last two rows are of eb8135e1, or of its parts just before that was merged. The search for lost state passes every case there.
+The other ranges had only the tests' seeds, and one run that was stopped. Their old failures no longer show at their seeds, but for 4200800958, so 6000000230, 6000000430, 6000000951 and 4200800574 were not traced.
 
 | Seed | What is known |
 |---|---|
-| 5020000366, 5020001400, 5020002991 | A wait for the operator stays, and two reads are stuck. They are the only failures among 3,000 from 5020000000, on the code that also [ends the holders' waits](bugs/holders-wait-for-news-that-never-comes.md). Not traced |
-| 4200800958, 3000800280, 3000800295, 4200800574, with no lost quorum | Two new IDs get `conflict` for forgotten releases with later dates, a reroute is refused as in 5003000463, and a read is stuck. They are the only failures among 3,000 in the other four ranges, on that code. Not traced. 3000700241 and 5001000890, which waited, pass there |
-| 5003001094 | Two holders have copies that neither can prove. Each answers `unavailable`, and names the other |
-| 5003000463 | Before its loss, a reroute of a receiver that has handed its flows over is refused. The checker does not allow for that |
-| 5004000045 | A saved flow is stored a second time after the loss, with no deletion between. Not traced |
-| 5001002324 | Holders lack different flows, whose source has changed. Each rests on the sender's answer, and asks again only when another has all |
-| 5002001736 | The lost quorum had let a leaving receiver give its flows up, and the surviving record has the flows sent again. The check of P3 does not allow for that |
-| 5002000809 | A receiver whose disk had hung gives the coflow's failure for a flow that it has. Not traced |
+| 5100039225, 6000100763 | A stuck read. The other holder gets each order, and neither sends the flow nor gives it back. Our guess is that it counts the flow as still on offer, and so ignores the order, while the receiver has dropped that offer. In the second, wrong bytes from the source had just been deleted |
+| 6000100021 | A saved batch is lost, and its source is a saved flow on a host that never answers. Reads give `host_lost` for good. Not traced |
 
 The goal of 100,000 clean seeds is not met. Lost quorums do not yet meet joins, leaves or the destruction of a host that jobs name.

@@ -151,3 +151,11 @@ Each has a script in `tests/faults/stopping`, which failed before its mend.
 
 The last cannot be mended for an empty disk, or for a chain with no good token. Such a host has only its own key and some public ones. Whatever secret it had left with the cluster, a host that was removed since knows too,
 and that one could then pose as the cluster and have it send its files. So it waits, and names the caller's address for an operator to check.
+
+## A cold start of ten thousand
+
+Under 0.7.0 the test of 10,000 hosts found them unconfirmed after 10 s. Nothing was slow. It booted every voter of the root on an empty disk with a second epoch, which no cluster can tell from a wiped quorum, and that waits for `restore accept`. With 40 hosts too, none was confirmed in 100 s, and the error named that cause.
+
+With a chain that the root has chosen, and the 200 founders on their own disks, all 10,000 are confirmed within the first 100 ms of simulated time. The first 10 s take 112 datagrams a host, against 32 under the old set-up before there were hints. How much of that is hints was not measured, nor was a cold start of real daemons.
+
+The longest join still takes 2.1 s, and each host now sends 12 datagrams a second, against 8.

@@ -4,7 +4,7 @@
 
 **Cause.** A verdict records the sum of each source and of each receiver. Only the receiver had the digests, and the steward that it told stored nothing.
 
-**Fix.** The log keeps a [receipt](../../docs/verdicts.md#receipts) of each finished receiver: what it has told the steward, and no more. A later term replays it, so the checks of tallies and sums apply unchanged. It does so only
+**Fix.** The log keeps a [receipt](../../docs/verdicts.md#what-else-the-log-holds) of each finished receiver: what it has told the steward, and no more. A later term replays it, so the checks of tallies and sums apply unchanged. It does so only
 at the moment when it would blame the host, so no coflow that completed before goes another way, and a client can still reroute until then.
 A steward that has asked for all summands again, as after a reroute of saved flows, does the same.
 
