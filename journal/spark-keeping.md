@@ -42,7 +42,7 @@ I first meant to pass over shuffles that no running job has. That is wrong for `
 
 ## The default
 
-[The figures](../docs/performance/spark.md#kept-maps) are for `auto`. Against the goals:
+[The figures](figures/spark.md#kept-maps) are for `auto`. Against the goals:
 
 | Job | Goal | Measured |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 All runs are real: four workers in network namespaces with `tc` caps, on quiet 8-core machines. The
 job is a sort of 800 MB, alone, and the figure is its shuffle stage's median time. Current figures are
-in [docs/performance/spark.md](../docs/performance/spark.md).
+in [figures/spark.md](figures/spark.md).
 
 The plugin was expected to lose on *small* stages, to round trips and syncs. It does, by 10 to 20 ms,
 which hardly shows in a query. The surprise was the large stage: at 1 Gbps it took 4.8 s against

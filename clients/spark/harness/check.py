@@ -22,7 +22,7 @@ from harness import (
 )
 from harness.application import PLUGIN, Application, Job, Outcome, Settings
 from harness.judge import BULK, GATE, Judge
-from harness.testbed import Failure, Testbed, in_time, require, testbed
+from harness.testbed import QUICK_JAVA, Failure, Testbed, in_time, require, testbed
 
 # Slow enough for a fault to land inside a transfer.
 LINK_GBPS = 0.2
@@ -180,8 +180,10 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
         ("no-plugin", driver_side.NO_PLUGIN, [driver_side.half_configured]),
         ("no-manager", driver_side.NO_MANAGER, [driver_side.half_configured]),
         ("changing", {}, [versions.flow_changes_between_resumes]),
+        ("wiped", {}, [versions.flow_changes_as_all_disks_go]),
         ("speculative", faults.SPECULATION, [faults.retry_and_speculation]),
         ("impatient", faults.IMPATIENCE, fallbacks),
+        ("unkept-impatient", faults.IMPATIENCE | kept.NEVER, [faults.one_daemon_dies]),
         ("elastic", departed.SHUFFLE_SERVICE, [departed.one_bad_host]),
         ("bereft", lost.GIVING_UP, [*lost.SCENARIOS]),
         ("orphan", {}, [faults.no_daemon_at_start]),
@@ -269,7 +271,7 @@ def check(
             try:
                 with testbed(spark, tagflow, network.loopback(4), kind, name) as bed:
                     if short:
-                        bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+                        bed.java_options = QUICK_JAVA
                     run(bed, tpch, wanted, keep, *options)
             except Failure as failure:
                 logs = install.TARGET / "logs" / spark.version / name
@@ -306,7 +308,14 @@ def main() -> None:
     tagflow = install.tagflow(args.tagflow)
     tpch = install.tpch(0.05 if args.short else 1)
     failures = sum(
-        check(install.spark(version), tagflow, tpch, args.short, args.keep, args.only)
+        check(
+            install.with_class_archive(install.spark(version)),
+            tagflow,
+            tpch,
+            args.short,
+            args.keep,
+            args.only,
+        )
         for version in args.spark or install.VERSIONS[: 1 if args.short else None]
     )
     if failures:

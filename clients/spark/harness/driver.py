@@ -12,8 +12,8 @@ from typing import Any, TextIO
 
 from pyspark.sql import SparkSession
 
+from harness.etl_jobs import EtlJobs
 from harness.jobs import Jobs
-from harness.row_jobs import RowJobs
 
 
 def run(jobs: Jobs, name: str, arguments: list[object], answers: TextIO) -> None:
@@ -32,7 +32,7 @@ def run(jobs: Jobs, name: str, arguments: list[object], answers: TextIO) -> None
     except Exception as error:  # noqa: BLE001 (the caller judges it)
         answer = {"error": str(error)}
     # The caller reads the event log next.
-    context._jsc.sc().listenerBus().waitUntilEmpty()
+    context._jsc.sc().listenerBus().waitUntilEmpty(600_000)
     print(json.dumps(answer), file=answers, flush=True)
 
 
@@ -41,7 +41,7 @@ def main() -> None:
     answers = os.fdopen(os.dup(1), "w")
     os.dup2(2, 1)
     spark = SparkSession.builder.getOrCreate()
-    jobs = RowJobs(spark, Path(sys.argv[1]))
+    jobs = EtlJobs(spark, Path(sys.argv[1]))
     print(
         json.dumps({"id": spark.sparkContext.applicationId}), file=answers, flush=True
     )

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 from harness.application import Job, Outcome
 from harness.driver_side import said_once
@@ -20,6 +21,8 @@ REREAD: Job = ("jvm_rdd", "reread")
 # The plugin still has the bytes that it handed out of the block, or only a digest of them.
 EARLY_IN_A_BLOCK: Job = ("jvm_rdd", "gated", 50)
 LATE_IN_A_BLOCK: Job = ("jvm_rdd", "gated", 300)
+# Its blocks are too small to be read from deposits, so its stage's coflow is sure to have flows.
+ALWAYS_PULLED: Job = ("jvm_rdd", "held")
 
 
 def daemons_restart(judge: Judge) -> None:
@@ -84,6 +87,11 @@ def labels(judge: Judge) -> None:
 
     def look() -> None:
         coflow = judge.app.coflows()[-1]
+        # Before that, only its steward lists it, and that may be no worker.
+        await_true(
+            "a saved flow",
+            lambda: judge.bed.call(0, "GET", f"/v1/coflows/{coflow}")[1]["flows_saved"],
+        )
         for command in (["status", coflow], ["why", coflow], ["list"]):
             require_label(command[0], ask(*command))
 
@@ -94,7 +102,7 @@ def labels(judge: Judge) -> None:
             require_label("top", said)
         return is_listed
 
-    judge.on_tagflow(at_gate(judge, look))
+    judge.on_tagflow(at_gate(judge, look, ALWAYS_PULLED))
     judge.on_tagflow(judge.interrupt(("bulk_sort", 200), watch))
 
 
@@ -144,10 +152,18 @@ def map_output_is_lost(judge: Judge) -> None:
     damage_in_turn(judge, REREAD)
 
 
+def written_at(path: Path) -> int:
+    """Spark may be deleting an earlier job's files."""
+    try:
+        return path.stat().st_mtime_ns
+    except FileNotFoundError:
+        return 0
+
+
 def damage_in_turn(judge: Judge, job: Job) -> None:
     for damage in ("corrupt", "delete"):
         outputs = judge.bed.folder.glob("scratch-*/*/*/blockmgr-*/*/shuffle_*.data")
-        newest = max(outputs, key=lambda path: path.stat().st_mtime_ns)
+        newest = max(outputs, key=written_at)
         if damage == "corrupt":
             newest.write_bytes(bytes(byte ^ 1 for byte in newest.read_bytes()))
         else:
@@ -170,6 +186,9 @@ def executor_is_lost(judge: Judge) -> None:
     events = judge.interrupt(BULK, lose).events
     require(events.retried_stages or events.kept_bytes, "no stage ran again")
     require(events.stages[-1].tagflow_bytes, "the last attempt did not use Tagflow")
+    # A successor that started while the next scenario restarts its daemon would rightly fall back.
+    error = judge.app.run(("summon", len(judge.bed.workers), 2)).error
+    require(not error, f"the successor ran no task: {error[:1000]}")
 
 
 def deposits_are_interrupted(judge: Judge) -> None:
@@ -276,7 +295,10 @@ def quota_refuses(judge: Judge) -> None:
 def one_daemon_dies(judge: Judge) -> None:
     """Its own tasks and the others' give up on it after the patience."""
     kill = partial(judge.bed.daemon, "kill", 2)
-    fell_back(judge, judge.interrupt(BULK, kill), "is silent")
+    outcome = judge.interrupt(BULK, kill)
+    # With its maps all kept, only its own tasks need give up on it.
+    is_own = judge.keeps and any("no daemon answers" in it for it in outcome.fallbacks)
+    fell_back(judge, outcome, "no daemon answers" if is_own else "is silent")
     events = judge.undisturbed(judge.run(BULK)).events
     require(events.tagflow_bytes, "the hosts that are left do not use Tagflow")
     judge.bed.daemon("restart", 2)

@@ -20,8 +20,7 @@ DECOMMISSIONING = {"spark.decommission.enabled": "true"}
 def application(
     ordeal: Ordeal, settings: Settings, gbps: float | None = 1, cores: int = 1
 ) -> Application:
-    """Returns once each worker has an executor. Its jobs are too short to repay a better compiler."""
-    ordeal.bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+    """Returns once each worker has an executor."""
     settings = {**ONE_EACH, "spark.locality.wait": "0", **settings}
     app = ordeal.application(cores, settings, gbps)
     if cores == 1:

@@ -10,7 +10,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from importlib import resources
 from pathlib import Path
 
@@ -27,6 +27,9 @@ class Spark:
     home: Path
     plugin: Path
     job_classes: Path
+    # Every JVM's class path starts with this, and it takes these options.
+    first_jars: str = ""
+    java_options: str = ""
 
 
 @contextmanager
@@ -37,20 +40,47 @@ def alone() -> Iterator[None]:
         yield
 
 
+def is_stale(products: list[Path], sources: list[Path]) -> bool:
+    times = [each.stat().st_mtime if each.exists() else 0 for each in products]
+    return any(each.stat().st_mtime > min(times, default=0) for each in sources)
+
+
 @alone()
 def spark(version: str) -> Spark:
-    subprocess.run([HOME / "build", version], check=True, stdout=subprocess.DEVNULL)
+    plugin = TARGET / f"tagflow-spark-{version}.jar"
+    if is_stale(
+        [plugin], [*HOME.glob("src/**/*"), *HOME.glob("compat/**/*"), HOME / "build"]
+    ):
+        subprocess.run([HOME / "build", version], check=True, stdout=subprocess.DEVNULL)
     home = TARGET / f"pyspark-{version}" / "pyspark"
     classes = TARGET / f"job-classes-{version}"
     sources = list((HOME / "harness").glob("*.java"))
-    built = min((each.stat().st_mtime for each in classes.glob("*.class")), default=0)
-    if any(each.stat().st_mtime > built for each in sources):
+    if is_stale(list(classes.glob("*.class")), sources):
         shutil.rmtree(classes, ignore_errors=True)
         subprocess.run(
             ["javac", "-proc:none", "-cp", f"{home}/jars/*", "-d", classes, *sources],
             check=True,
         )
-    return Spark(version, home, TARGET / f"tagflow-spark-{version}.jar", classes)
+    return Spark(version, home, plugin, classes)
+
+
+@alone()
+def with_class_archive(spark: Spark) -> Spark:
+    """Its JVMs map Spark's classes from a file. Loading them took most of a short scenario."""
+    archive, jars = TARGET / f"classes-{spark.version}.jsa", f"{spark.home}/jars/*"
+    if not archive.exists():
+        options = f"-XX:ArchiveClassesAtExit={archive} -XX:TieredStopAtLevel=1"
+        command = [f"{spark.home}/bin/spark-submit", "--master", "local[2]"]
+        command += ["--driver-class-path", jars, "--driver-java-options", options]
+        subprocess.run(
+            [*command, str(HOME / "harness" / "warm_up.py")],
+            env=os.environ
+            | {"SPARK_HOME": str(spark.home), "PYSPARK_PYTHON": sys.executable},
+            capture_output=True,
+            check=True,
+        )
+    options = f"-XX:SharedArchiveFile={archive}"
+    return replace(spark, first_jars=jars, java_options=options)
 
 
 def add_tagflow_option(parser: argparse.ArgumentParser) -> None:

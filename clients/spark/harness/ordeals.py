@@ -29,6 +29,7 @@ from harness import (
     install,
     lost,
     network,
+    origins,
     outliving,
     readers,
     reruns,
@@ -39,7 +40,15 @@ from harness import (
 from harness.application import Application, Job, Outcome, Settings
 from harness.kept import ALWAYS, NEVER
 from harness.ordeal import ExpectedFailure, Ordeal, Skipped, counted, no_task_failed
-from harness.testbed import Failure, Testbed, await_true, in_time, require, testbed
+from harness.testbed import (
+    QUICK_JAVA,
+    Failure,
+    Testbed,
+    await_true,
+    in_time,
+    require,
+    testbed,
+)
 
 GATED_ROUNDS = 3
 # Past the patience, the call timeout and the host timeout together.
@@ -287,7 +296,8 @@ def disks_hang(ordeal: Ordeal) -> None:
     """One daemon's reads of its disk hang, and then another's writes. Both still answer."""
     bed, rows = ordeal.bed, 1_000_000
     bed.start_tagflow(1, "--disk-gbps", "10")
-    app = ordeal.application(2, {}, None)
+    # With a wait for locality, a host that ran few maps gets no reducer.
+    app = ordeal.application(2, {"spark.locality.wait": "0"}, None)
 
     def falls_back() -> bool:
         known = len(app.coflows())
@@ -310,7 +320,9 @@ def disk_hangs_beside_urgent_job(ordeal: Ordeal) -> None:
     """The other job has the healthy hosts' links half of the time."""
     bed, rows, done = ordeal.bed, 100_000, threading.Event()
     bed.start_tagflow(0.2, "--disk-gbps", "10")
-    app = ordeal.application(2, {"spark.tagflow.priority": "-1"}, None)
+    # With a wait for locality, a host that ran few maps gets no reducer.
+    settings = {"spark.tagflow.priority": "-1", "spark.locality.wait": "0"}
+    app = ordeal.application(2, settings, None)
     counted(app.run(("brief", rows)), rows)
     file = bed.folder / "urgent"
     file.write_bytes(bytes(4 << 20))
@@ -348,6 +360,20 @@ def read_stalls_in_mid_flow(ordeal: Ordeal) -> None:
     no_task_failed(outcome)
     reasons = "".join(outcome.fallbacks) + app.executor_logs()
     require("gave nothing of a saved flow" in reasons, "no read met its deadline")
+
+
+def read_overtakes_its_batch(ordeal: Ordeal) -> None:
+    """A task asks for its flows before its batches are answered, on another connection."""
+    bed, rows, refused = ordeal.bed, 10_000, threading.Event()
+    bed.start_tagflow(1)
+    for host in bed.workers:
+        relay = stalling.batches_overtaken(bed.socket(host), refused)
+        ordeal.cleanup.enter_context(relay)
+    ordeal.cleanup.callback(refused.set)
+    settings = NEVER | {"spark.locality.wait": "0", "spark.tagflow.patience": "60s"}
+    outcome = counted(ordeal.application(1, settings, None).run(("brief", rows)), rows)
+    require(refused.is_set(), "no read came before its batch")
+    require(not outcome.fallbacks, f"it fell back: {outcome.fallbacks}")
 
 
 def many_reads_in_a_task(ordeal: Ordeal) -> None:
@@ -566,10 +592,15 @@ CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {
     freezes.executor_pauses_with_daemon_cut_off: 1,
 }
 
-# Each with its number of hosts.
+# These compute for minutes, so they get Java's better compiler, and the cores before the rest.
+LONG = [many_reads_in_a_task, few_descriptors]
+
+# Each with its number of hosts, the longest first.
 ORDEALS: dict[Callable[[Ordeal], None], int] = {
     many_reads_in_a_task: 5,
     few_descriptors: 3,
+    daemon_dies_out_of_order: 4,
+    executor_dies_out_of_order: 4,
     shaken.random_faults: 5,
     reruns.moved_rows_fail_the_job: 4,
     reruns.harmless_reruns_pass: 4,
@@ -577,11 +608,12 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     reruns.same_rows_pass: 4,
     reruns.readings_must_agree: 4,
     reruns.actions_overlap: 4,
+    origins.sound_jobs_outlive_executors: 4,
+    origins.host_crashes_while_readers_wait: 4,
+    origins.host_crashes_at_the_first_result: 4,
     freezes.receivers_host_freezes: 4,
     freezes.executor_pauses_with_daemon_cut_off: 4,
     upkeep.copies_expire: 4,
-    daemon_dies_out_of_order: 4,
-    executor_dies_out_of_order: 4,
     host_freezes: 4,
     daemon_returns_after_host_timeout: 4,
     quorum_is_lost: 4,
@@ -594,6 +626,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     disks_hang: 4,
     disk_hangs_beside_urgent_job: 4,
     read_stalls_in_mid_flow: 3,
+    read_overtakes_its_batch: 3,
     disk_is_shared: 4,
     shared_disk_fills_later: 4,
     shared_disk_fills_at_once: 4,
@@ -604,6 +637,8 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     pack_finds_disk_full: 3,
     shuffle_is_cleaned: 4,
     local_mode_warns_of_nothing: 2,
+    origins.only_plain_scans_are_repeatable: 2,
+    origins.only_slow_scans_are_kept: 3,
     outliving.executors_leave: 4,
     outliving.random_keys_outlive_crash: 4,
     freezes.host_freezes_beside_one_without_daemon: 5,
@@ -673,6 +708,10 @@ def passes(
             if gbps:
                 hosts = cleanup.enter_context(network.capped(count, gbps, 1500))
             bed = cleanup.enter_context(testbed(spark, tagflow, hosts, name=name))
+            if scenario not in LONG:
+                bed.java_options = QUICK_JAVA
+            elif os.geteuid() == 0:
+                os.nice(-5)
             scenario(Ordeal(bed, tpch, cleanup, keep))
     except Skipped as reason:
         print(f"{title} SKIPPED: {reason}", flush=True)
@@ -702,7 +741,8 @@ def main() -> None:
     args = parser.parse_args()
     if unknown := set(args.only) - {each.__name__ for each in EVERY_ORDEAL}:
         parser.error(f"there is no scenario {unknown.pop()}")
-    needs = install.spark(args.spark), install.tagflow(args.tagflow), install.tpch(0.05)
+    spark = install.with_class_archive(install.spark(args.spark))
+    needs = spark, install.tagflow(args.tagflow), install.tpch(0.05)
     named = [each for each in EVERY_ORDEAL if each.__name__ in args.only]
     wanted = named or (EVERY_ORDEAL if args.all else ORDEALS)
     # A test bed's addresses come from its process's ID.

@@ -11,6 +11,12 @@ from harness.testbed import Testbed, await_true, require
 
 SETTINGS = NEVER | {"spark.shuffle.io.maxRetries": "0"}
 
+CHANGING = ["first_flags", "null_lists", "keyed_lists", "own_noisy"]
+# These queries have one exact answer, but what they shuffle follows the order of their input.
+CHANGING += ["sorted_late", "median", "null_intervals"]
+# A rerun of these may happen to give the same rows.
+CHANGING_BY_CHANCE = ["top_by_rank", "summed_lists"]
+
 
 def lose_executors(bed: Testbed, app: Application, *hosts: int) -> None:
     before = app.log().count("Lost executor")
@@ -102,7 +108,7 @@ def unseen_moves(ordeal: Ordeal) -> None:
     kinds = ["timed_in_turn", "text_in_turn", "own_in_turn", "salted_lists"]
     kinds.append("sliced_lists")
     # These rows stay in their partitions, with other values.
-    kinds += ["other_flags", "first_flags", "timed_sql", "combined"]
+    kinds += ["other_flags", "first_flags", "timed_sql", "combined", "other_class"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
@@ -191,11 +197,7 @@ def rows_move_to_unplanned_partition(ordeal: Ordeal) -> None:
 
 def sound_jobs_are_stopped(ordeal: Ordeal) -> None:
     """Each row stays in its partition, and the job never uses the value that has changed."""
-    kinds = ["first_flags", "null_lists", "keyed_lists", "own_noisy"]
-    # These queries have one exact answer, but what they shuffle follows the order of their input.
-    kinds += ["sorted_late", "median", "null_intervals"]
-    # A rerun of these may happen to give the same rows.
-    by_chance = ["top_by_rank", "summed_lists"]
+    kinds, by_chance = CHANGING, CHANGING_BY_CHANCE
     app = in_mid_iteration(ordeal, kinds + by_chance)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
@@ -221,7 +223,7 @@ def long_tuple_fits(ordeal: Ordeal) -> None:
 
 def same_rows_pass(ordeal: Ordeal) -> None:
     """Only the order of the rows differs."""
-    kinds = ["own_keyed", "sorted_lists", "used_up"]
+    kinds = ["own_keyed", "sorted_lists", "used_up", "class_of_task"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         outcome = counted(app.run(("end_iterator", number)), ROWS)

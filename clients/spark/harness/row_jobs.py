@@ -5,7 +5,9 @@ import os
 import random
 import tempfile
 import time
+from collections import namedtuple
 from collections.abc import Callable, Iterable, Iterator
+from enum import Enum
 from fractions import Fraction
 from itertools import chain, islice, takewhile
 from pathlib import Path
@@ -80,6 +82,18 @@ def in_turn(items: Any) -> Any:
     return numbered.partitionBy(WIDTH).values()
 
 
+def in_new_class(numbers: Any, label: Callable[[], object]) -> Any:
+    """Each task makes its rows' classes, as a parser does from a file's header."""
+
+    def parse(some: Iterable[int]) -> Iterator[tuple[int, Any]]:
+        Fields = namedtuple("Fields", "number side")
+        line = type("Line", (Fields,), {"label": label()})
+        Side = Enum("Side", "left right")
+        return ((n, line(n, Side.left)) for n in some)
+
+    return numbers.mapPartitions(parse).partitionBy(WIDTH).keys()
+
+
 def now() -> Any:
     return f.expr("java_method('java.lang.System', 'nanoTime')")
 
@@ -130,6 +144,8 @@ class RowJobs(Jobs):
                 mixed.select("id").repartition(WIDTH, -f.col("id")).rdd.keys()
             ),
             "timed_sql": lambda: mixed.repartition(WIDTH, -f.col("id")).rdd.keys(),
+            "class_of_task": lambda: in_new_class(numbers, lambda: "north"),
+            "other_class": lambda: in_new_class(numbers, lambda: os.urandom(8)),
             "in_turn": lambda: in_turn(numbers),
             "timed_in_turn": lambda: in_turn(
                 numbers.map(lambda n: (n, time.time()))
@@ -340,11 +356,45 @@ class RowJobs(Jobs):
         found = self.spark.sparkContext.runJob(self._kept, meeting(executors), rest)
         return each_once(self._found + found)
 
+    def first_partition(self, rows: int, padding: int) -> list[str]:
+        self._kept = self._shuffled("salted", rows, padding)
+        self._found = self.spark.sparkContext.runJob(self._kept, list, [0])
+        return []
+
+    def later_partitions(self) -> list[str]:
+        rest = self.spark.sparkContext.runJob(self._kept, list, range(1, WIDTH))
+        return each_once(self._found + rest)
+
+    def shuffle_of(self, kind: str) -> list[str]:
+        numbers, folder = self.spark.range(0, 99, 1, 2), tempfile.mkdtemp(dir=".")
+        if kind == "rdd":
+            return [str(by_key(numbers.rdd.keys()).count())]
+        if kind == "written":
+            numbers.repartition(2, "id").write.parquet(folder, "overwrite")
+            return []
+        if kind == "files":
+            numbers.write.parquet(folder, "overwrite")
+        inputs = {
+            "range": lambda: numbers,
+            "files": lambda: self.spark.read.parquet(folder).where("id > 3"),
+            "twice": lambda: numbers.groupBy(f.expr("id % 9 as id")).count(),
+            "random": lambda: numbers.withColumn("salt", f.rand()),
+            "decoded": lambda: numbers.selectExpr("id", "url_decode(string(id))"),
+            "encrypted": lambda: numbers.selectExpr(
+                "id", "aes_encrypt(string(id), '0000111122223333')"
+            ),
+            "function": lambda: numbers.withColumn("text", f.udf(str)("id")),
+            "cached": lambda: self.spark.range(0, 9, 1, 2).cache(),
+            "from_rdd": lambda: numbers.rdd.map(tuple).toDF("id long"),
+        }
+        return list(map(str, inputs[kind]().repartition(3, -f.col("id")).collect()))
+
     def both_halves(self) -> list[str]:
         return each_once(self._kept.collect())
 
-    def summon(self, executors: int) -> list[str]:
-        tasks = self.spark.sparkContext.range(executors, numSlices=executors)
+    def summon(self, executors: int, cores: int = 1) -> list[str]:
+        slots = executors * cores
+        tasks = self.spark.sparkContext.range(slots, numSlices=slots)
         tasks.mapPartitions(meeting(executors)).count()
         return []
 

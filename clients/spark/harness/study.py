@@ -50,6 +50,7 @@ NOTICE = {
 }
 NOTICE_SECONDS = 10
 VICTIM = 2
+ORDINARY = ["revenue", "deduplicated"]
 FAULTS = ["crash", "silence", "notice", "no-fault"]
 
 
@@ -171,6 +172,11 @@ class Study:
         with self.cluster("-".join(loads), gbps, systems, len(systems)) as bed:
             apps = {system: self.start(bed, system, "", {}) for system in systems}
 
+            if any(load in ORDINARY for load in loads):
+                tables: Job = ("make_tables", self.scaled(6_400_000))
+                with ThreadPoolExecutor() as pool:
+                    list(pool.map(lambda app: app.run(tables), apps.values()))
+
             def time_load(load: str, system: str) -> Sample:
                 cpu, received = bed.cpu_seconds(), bed.counter("bytes_received")
                 outcomes = [apps[system].run(job) for job in loads[load]]
@@ -178,6 +184,9 @@ class Study:
                 sample.parts["s of all CPU"] = bed.cpu_seconds() - cpu
                 moved = bed.counter("bytes_received") - received
                 sample.parts["GB by the daemons"] = moved / 1e9
+                if load in ORDINARY:
+                    sample.digest = apps[system].run(("result",)).digest
+                    require(sample.digest, f"{load} on {system} left no result")
                 apps[system].run(("tidy",))
                 return sample
 
@@ -250,6 +259,7 @@ class Study:
             "wide": [("wide", 400, 1000, 6_000_000)],
             "tpch": QUERIES,
         }
+        fast |= {load: [(load,)] for load in ORDINARY}
         if wanted := {load: fast[load] for load in fast if load in args.loads}:
             yield self.in_turn(10, wanted)
         if "slow" in args.loads:
@@ -263,9 +273,10 @@ class Study:
             for round_ in range(args.rounds)
             for system in args.systems
         ]
-        # A test bed's names come from its process's ID.
-        with Pool(args.jobs, maxtasksperchild=1) as pool:
-            yield pool.starmap(self.fault, cases, chunksize=1)
+        if cases:
+            # A test bed's names come from its process's ID.
+            with Pool(args.jobs, maxtasksperchild=1) as pool:
+                yield pool.starmap(self.fault, cases, chunksize=1)
 
 
 def report(samples: list[Sample]) -> None:
@@ -302,7 +313,7 @@ def main() -> None:
         " the most maps rerun (of the first stage + of later ones) and fetches failed"
         " in any round. The line below it has the medians of the parts. It needs root.",
     )
-    loads = ["sort", "skew", "wide", "tpch", "slow", "congested", *FAULTS]
+    loads = ["sort", "skew", "wide", "tpch", *ORDINARY, "slow", "congested", *FAULTS]
     parser.add_argument("loads", nargs="+", choices=loads)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     parser.add_argument("--workers", type=int, default=8)

@@ -1,16 +1,18 @@
 """A file changes while a task is inside it. The task must not join the two versions."""
 
 import shutil
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 
+from harness.application import Outcome
 from harness.faults import (
     EARLY_IN_A_BLOCK,
     LATE_IN_A_BLOCK,
     at_gate,
     await_return,
     each_worker,
+    fell_back,
 )
 from harness.judge import Judge
 from harness.testbed import require
@@ -27,25 +29,47 @@ def damage(files: Iterable[Path], part: slice) -> None:
 
 
 def flow_changes_between_resumes(judge: Judge) -> None:
-    """Both ends lose their disks, so the flow is sent afresh, from packs that now differ.
+    """The reader loses its disk and the senders restart, so the flow is sent afresh, from other packs.
 
     Only its checksum tells the task. The maps' own files are sound, and stock shuffle has those.
     """
 
+    def bytes_pulled(host: int) -> int:
+        coflow = judge.app.coflows()[-1]
+        held = judge.bed.call(host, "GET", "/v1/coflows")[1]
+        return sum(each["bytes"] for each in held if each["id"] == coflow)
+
+    def reader() -> list[int]:
+        return [max(judge.bed.workers, key=bytes_pulled)]
+
+    change_flows(judge, reader, "source_changed")
+
+
+def flow_changes_as_all_disks_go(judge: Judge) -> None:
+    """Both ends lose their disks, and with them a quorum."""
+    outcome = change_flows(judge, lambda: judge.bed.workers, "unavailable")
+    fell_back(judge, outcome, "gave nothing of a saved flow")
+
+
+def change_flows(
+    judge: Judge, wiped: Callable[[], Iterable[int]], code: str
+) -> Outcome:
     def replace_flows() -> None:
+        hosts = wiped()
         each_worker(judge, "kill")
         damage(
             (p for p in packs(judge) if p.suffix == ".data"), slice(-(4 << 20), None)
         )
-        for host in judge.bed.workers:
+        for host in hosts:
             shutil.rmtree(judge.bed.disk(host))
         each_worker(judge, "restart")
 
     outcome = at_gate(judge, replace_flows, ("jvm_rdd", "uneven", True))
     judge.undisturbed(outcome)
-    require("source_changed" in outcome.log, f"the driver saw: {outcome.log[-2000:]}")
+    require(code in outcome.log, f"the driver saw: {outcome.log[-2000:]}")
     events = outcome.events
     require(events.tagflow_bytes < events.remote_bytes, "the read was not split")
+    return outcome
 
 
 def block_changes_before_fallback(judge: Judge) -> None:

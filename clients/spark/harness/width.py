@@ -7,7 +7,14 @@ from functools import partial
 from pathlib import Path
 
 from harness.application import Job, Outcome
-from harness.faults import at_gate, await_return, damage_in_turn, each_worker, fell_back
+from harness.faults import (
+    ALWAYS_PULLED,
+    at_gate,
+    await_return,
+    damage_in_turn,
+    each_worker,
+    fell_back,
+)
 from harness.judge import Judge
 from harness.testbed import await_true, require
 
@@ -75,14 +82,18 @@ def packed_output_is_lost(judge: Judge) -> None:
 def pack_is_damaged(judge: Judge) -> None:
     """The map outputs are sound, so that is no fetch failure."""
 
+    def is_large(pack: Path) -> bool:
+        """An executor may have run only a few maps. One has run a third."""
+        return pack.suffix == ".data" and pack.stat().st_size > 200_000
+
     def damage() -> None:
-        for pack in (path for path in packs(judge) if path.suffix == ".data"):
+        for pack in filter(is_large, packs(judge)):
             with pack.open("r+b") as file:
                 # Inside the last partition, which no task has asked for yet.
                 at = file.seek(-100_000, os.SEEK_END)
                 os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), at)
 
-    fell_back(judge, at_gate(judge, damage, ("jvm_rdd", "held")), "is damaged")
+    fell_back(judge, at_gate(judge, damage, ALWAYS_PULLED), "is damaged")
 
 
 def daemon_dies_inside_a_pack(judge: Judge) -> None:

@@ -106,12 +106,17 @@ final class Copies implements Flows {
   }
 
   @Override
+  public void askEarly() {
+    waiting.stream().limit(READ_AHEAD).forEach(Bands::askEarly);
+  }
+
+  @Override
   public int next() throws Unserved {
     if (source != null) {
       source.skip(source.bytesLeft());
     }
     if (source == null || source.unstarted().isEmpty()) {
-      waiting.stream().limit(READ_AHEAD).forEach(Bands::askEarly);
+      askEarly();
       source = waiting.remove();
       source.begin();
     }

@@ -1,6 +1,7 @@
 package tagflow.spark;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.Serializable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +13,7 @@ import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.DepositOrder;
 import tagflow.spark.Messages.Deposited;
 import tagflow.spark.Messages.Failure;
+import tagflow.spark.Messages.Stalled;
 
 /** Submits the deposits that the driver orders, and reports their verdicts. */
 final class Depositor {
@@ -19,9 +21,9 @@ final class Depositor {
   private final Daemon daemon;
   private final Duration patience;
   private final Duration lease;
-  private final Consumer<Deposited> driver;
+  private final Consumer<Serializable> driver;
 
-  Depositor(Daemon daemon, Settings settings, Consumer<Deposited> driver) {
+  Depositor(Daemon daemon, Settings settings, Consumer<Serializable> driver) {
     this.daemon = daemon;
     patience = settings.patience();
     lease = settings.depositLease();
@@ -37,36 +39,46 @@ final class Depositor {
     Coflow coflow = deposit.coflow();
     var estimate = new Estimate(deposit.bytes(), deposit.bytes());
     Map<String, Object> fields = new HashMap<>();
-    fields.put("flows", deposit.flows(order.site()));
     fields.put("copies", deposit.copies());
     fields.put("priority", order.priority());
+    fields.put("lease_ms", lease.toMillis());
     fields.put("estimate", estimate.fields());
     try {
+      fields.put("flows", deposit.flows(order.site()));
       submit(coflow, order.label(), fields);
       return new Deposited(coflow, awaitVerdict(coflow));
     } catch (Unserved e) {
       return new Deposited(coflow, new Failure(coflow, e.code, e.host, e.getMessage()));
+    } catch (RuntimeException e) {
+      // Readers may be waiting for the answer.
+      return new Deposited(coflow, new Failure(coflow, "", null, e.toString()));
     }
   }
 
-  /** The operator may not allow so long a lease. The usual one then does. */
+  /** The operator may not allow so long a lease, or so high a priority. The usual ones then do. */
   private void submit(Coflow coflow, String label, Map<String, Object> fields) throws Unserved {
     try {
-      fields.put("lease_ms", lease.toMillis());
       daemon.submit(coflow, label, fields);
     } catch (Unserved e) {
-      if (!e.code.equals("bad_manifest")) {
+      boolean asksLess =
+          e.code.equals("bad_manifest") && fields.remove("lease_ms") != null
+              || e.code.matches("forbidden|bad_manifest") && fields.remove("priority") != null;
+      if (!asksLess) {
         throw e;
       }
-      fields.remove("lease_ms");
-      daemon.submit(coflow, label, fields);
+      submit(coflow, label, fields);
     }
   }
 
   /** Null if it completes. The daemon would wait far longer than the patience for a silent host. */
   private Failure awaitVerdict(Coflow coflow) throws Unserved {
+    var stillness = new Stillness();
     for (long allHeardAt = System.nanoTime(); ; ) {
       JsonNode status = daemon.awaitVerdict(coflow);
+      stillness.note(status);
+      if (stillness.exceeds(patience)) {
+        driver.accept(new Stalled(coflow));
+      }
       Set<Integer> silent = Lookout.silentHosts(status);
       if (status.path("state").asText().equals("complete")) {
         return null;

@@ -31,6 +31,7 @@ import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
+import tagflow.spark.Messages.Stalled;
 import tagflow.spark.Messages.Tallied;
 import tagflow.spark.Messages.Testimony;
 
@@ -49,7 +50,7 @@ final class DriverAgent implements DriverPlugin {
   private final Counter coflowsOpened = new Counter();
   private final Counter fallbacks = new Counter();
   private final Executors executors = new Executors();
-  private final StageListener listener = new StageListener(this::sweep, executors);
+  private final StageListener listener = new StageListener(this::onStageEnd, executors);
   private final ScheduledExecutorService prober = Threads.named("probe");
   private final ScheduledExecutorService trier = Threads.named("trial");
   private final ScheduledExecutorService sweeper = Threads.named("sweep");
@@ -74,7 +75,7 @@ final class DriverAgent implements DriverPlugin {
     scheduler = Scheduler.of(spark);
     keeping = new Keeping(scheduler, executors, daemon, settings);
     inquiries = new Inquiries(spark, executors, health, settings.lostAfter());
-    leases = new Leases(daemon, new Lookout(daemon, patience, this::noteTrouble), settings.lease());
+    leases = new Leases(daemon, new Lookout(daemon, patience, this::noteTrouble), settings);
     priority = context.conf().get(Settings.PRIORITY, "");
     context.metricRegistry().register("coflows", coflowsOpened);
     context.metricRegistry().register("fallbacks", fallbacks);
@@ -84,6 +85,7 @@ final class DriverAgent implements DriverPlugin {
       return Map.of();
     }
     boolean keeps = keeping.install();
+    Setup.announce(settings, keeps);
     probe();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);
     Threads.every(sweeper, SWEEP_INTERVAL, this::sweep);
@@ -131,7 +133,7 @@ final class DriverAgent implements DriverPlugin {
     } else if (message instanceof ReadLedger request) {
       return Wire.encode(keeping.read(request));
     } else if (message instanceof Admit request) {
-      return Wire.encode(keeping.shuffles.admit(request, Stage.find(spark, request.stage())));
+      return Wire.encode(keeping.admit(request, Stage.find(spark, request.stage())));
     } else if (message instanceof Tallied report) {
       keeping.shuffles.onTallied(report);
     } else if (message instanceof FindPacks find) {
@@ -143,8 +145,8 @@ final class DriverAgent implements DriverPlugin {
       }
     } else if (message instanceof Pulse pulse) {
       keeping.onPulse(pulse);
-    } else if (message instanceof Deposited report) {
-      keeping.onDeposited(report);
+    } else if (message instanceof Deposited || message instanceof Stalled) {
+      keeping.onDepositNews(message);
     } else if (message instanceof Testimony testimony) {
       inquiries.onTestimony(testimony);
     } else if (message instanceof Crowded crowded) {
@@ -317,6 +319,11 @@ final class DriverAgent implements DriverPlugin {
     }
     stage.coflow = next;
     stage.joiners = 0;
+  }
+
+  private void onStageEnd() {
+    keeping.hurry();
+    sweep();
   }
 
   /** The scheduler says which stages have ended, since the events that tell of it can be lost. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -21,6 +22,7 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.rpc.RpcEndpointRef;
 import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.shuffle.MetadataFetchFailedException;
 import org.apache.spark.unsafe.Platform;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,7 @@ import tagflow.spark.Messages.Joined;
 import tagflow.spark.Messages.Knock;
 import tagflow.spark.Messages.LedgerChanged;
 import tagflow.spark.Messages.MayExit;
+import tagflow.spark.Messages.Missing;
 import tagflow.spark.Messages.PackOrder;
 import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.PackState;
@@ -265,26 +268,38 @@ final class ExecutorAgent implements ExecutorPlugin {
     tell(new PackReport(pack, context.executorID(), state));
   }
 
-  /** One task asks for all, and again only once the executor may have other map statuses. */
-  void awaitAdmission(TaskContext task, int shuffle) {
+  /**
+   * One task asks for all, and again only once the executor may have other map statuses.
+   *
+   * @return the milliseconds for which this task was told to ask again
+   */
+  long awaitAdmission(TaskContext task, int shuffle) {
     var request = new Admit(StageAttempt.of(task), shuffle);
     var admitted = stages.computeIfAbsent(request.stage(), a -> new Membership()).admitted;
     Long epoch = SparkEnv.get().mapOutputTracker().epoch();
+    long start = System.nanoTime();
+    long waited = 0;
     while (true) {
       synchronized (admitted) {
+        Object answer;
         try {
-          Object answer = epoch.equals(admitted.get(request)) ? true : ask(request);
-          if (answer instanceof Declined declined) {
-            throw new TaskKilledException(declined.reason());
-          } else if (answer != null) {
-            admitted.put(request, epoch);
-            return;
-          }
+          answer = epoch.equals(admitted.get(request)) ? true : ask(request);
         } catch (Unserved e) {
           throw new IllegalStateException(e.getMessage());
         }
+        if (answer instanceof Declined declined) {
+          throw new TaskKilledException(declined.reason());
+        } else if (answer instanceof Missing) {
+          Platform.throwException(
+              new MetadataFetchFailedException(shuffle, task.partitionId(), Read.DROPPED));
+        } else if (answer != null) {
+          admitted.put(request, epoch);
+          return waited;
+        }
+        // With the lock, so that the driver is asked as often by many tasks as by one.
+        Daemon.pause(Math.min(5 + waited / 10, POLL_MS_MAX));
+        waited = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
       }
-      Daemon.pause(POLL_MS_MAX);
     }
   }
 

@@ -4,6 +4,9 @@ import tagflow.spark.Read.Block;
 
 /** The bytes of some flows, one flow after another. */
 interface Flows extends AutoCloseable {
+  /** Asks for the flows now, so that the daemon can work while the task does. */
+  default void askEarly() {}
+
   /** Waits for another flow, and gives its index. */
   int next() throws Unserved;
 

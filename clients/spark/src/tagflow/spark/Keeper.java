@@ -21,22 +21,30 @@ import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Settings.Keep;
 
-/** On the driver: decides which map outputs are kept, and where, and orders their deposits. */
+/**
+ * On the driver: decides which map outputs are kept, and where, and orders their deposits.
+ *
+ * <p>Every map that is not {@link Origin repeatable} is kept, and its readers wait for that. Losing
+ * another costs only its time, so it is kept if that is far more than keeping it would take.
+ */
 final class Keeper {
   static final Duration INTERVAL = Duration.ofMillis(100);
 
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
-  /** The lowest, so that every read which a task waits for goes first. */
+  /** The lowest, so that whatever a task waits for goes first. */
   private static final int BACKGROUND = -3;
 
-  /** Of one executor. The second fills the link while the first awaits its verdict. */
+  /**
+   * Of one executor. The second fills the link while the first awaits its verdict. Those that
+   * readers wait for are counted apart, as the others may get no turn.
+   */
   private static final int DEPOSITS_AT_ONCE = 2;
 
   /** A piece is one map's part of a flow, and names two files in the manifest. */
   private static final int PIECES_MAX = 20_000;
 
-  /** What a second of a task's time pays for. See journal/spark-keeping.md. */
+  /** What a second of a map's own time pays for. See journal/spark-overhead.md. */
   private static final long CHEAP_BYTES_PER_TASK_SECOND = 8 << 20;
 
   /** A coflow's fixed cost, as the bytes that cost as much. */
@@ -55,10 +63,15 @@ final class Keeper {
   private static final Duration AVOIDANCE = Duration.ofSeconds(30);
 
   private static final class Sender {
-    long credit;
     int idlePulses;
+    long heardAtNanos = System.nanoTime();
     int underWay;
+    int awaitedUnderWay;
     int failures;
+
+    /** A deposit has failed or stalled, and none has completed since. */
+    boolean isInTrouble;
+
     long pausedUntilNanos = System.nanoTime();
 
     /** Of one that is decommissioned: when it last had a task or a deposit, and last kept one. */
@@ -83,6 +96,7 @@ final class Keeper {
   private final Settings settings;
   private final Depositor depositor;
   private volatile Plan plan = Plan.NONE;
+  private volatile boolean hasDaemon = true;
 
   /** The most hosts that deposits have been spread over. Their executors may have left since. */
   private long hostsMax = 1;
@@ -90,7 +104,7 @@ final class Keeper {
   private int turn;
   private boolean hasWarned;
 
-  /** All but {@link #plan} is for one thread. */
+  /** All but {@link #plan} and {@link #hasDaemon} is for one thread. */
   Keeper(
       Scheduler scheduler,
       Executors executors,
@@ -112,10 +126,22 @@ final class Keeper {
     return plan;
   }
 
+  /** Whether the driver's own daemon answered when it was last needed. */
+  boolean hasDaemon() {
+    return hasDaemon;
+  }
+
   void onPulse(Pulse pulse) {
     Sender sender = senders.computeIfAbsent(pulse.executor(), executor -> new Sender());
-    sender.credit += pulse.tasks() * CHEAP_BYTES_PER_TASK_SECOND;
+    sender.heardAtNanos = System.nanoTime();
     sender.idlePulses = pulse.tasks() == 0 ? sender.idlePulses + 1 : 0;
+  }
+
+  void onStalled(Coflow deposit) {
+    Order order = orders.get(deposit);
+    if (order != null) {
+      senders.get(order.executor).isInTrouble = true;
+    }
   }
 
   void onDeposited(Deposited report) {
@@ -123,10 +149,10 @@ final class Keeper {
     if (order == null) {
       return;
     }
-    Sender sender = senders.get(order.executor);
-    sender.underWay--;
+    Sender sender = count(order, -1);
     Deposit deposit = order.deposit;
     Failure failure = report.failure();
+    sender.isInTrouble = failure != null;
     String what =
         "%d maps of shuffle %d from executor %s"
             .formatted(deposit.maps().length, deposit.shuffle(), order.executor);
@@ -136,6 +162,7 @@ final class Keeper {
       scheduler.neverResubmit(deposit.maps());
       order.shuffle.complete(deposit);
       LOG.info("Kept {} in {}", what, deposit.coflow());
+      reviewHold(order.shuffle, true);
       return;
     }
     boolean isOfFiles = failure.code().startsWith("source_");
@@ -188,15 +215,48 @@ final class Keeper {
   private void cancel(Predicate<Order> test) {
     for (Order order : orders.values().stream().filter(test).toList()) {
       orders.remove(order.deposit.coflow());
-      senders.get(order.executor).underWay--;
+      count(order, -1);
       order.shuffle.abandon(order.deposit);
     }
+  }
+
+  private Sender count(Order order, int change) {
+    Sender sender = senders.get(order.executor);
+    sender.underWay += change;
+    sender.awaitedUnderWay += order.shuffle.origin.isRepeatable() ? 0 : change;
+    return sender;
+  }
+
+  private void reviewHold(Outputs shuffle, boolean hasRoom) {
+    Set<String> unkept = shuffle.reviewHold(executor -> hasRoom && canDeposit(executor));
+    if (!unkept.isEmpty()) {
+      int id = shuffle.ledger.shuffle;
+      LOG.info("Readers of shuffle {} will not wait for the maps of executors {}", id, unkept);
+    }
+  }
+
+  /**
+   * Trouble with Tagflow holds readers up for about one patience. That also gives Spark time to
+   * drop the maps of an executor that has just died, before anything reads them.
+   */
+  private boolean canDeposit(String executor) {
+    Sender sender = senders.get(executor);
+    if (sender == null || sender.isInTrouble || plan.owners().isEmpty()) {
+      return false;
+    }
+    boolean isLeftToService = scheduler.hasService() && !executors.isRunning(executor);
+    return executors.hostOf(executor) != null && (isLeftToService || !isQuiet(sender));
+  }
+
+  private boolean isQuiet(Sender sender) {
+    return Daemon.passed(sender.heardAtNanos, settings.patience());
   }
 
   void tick() {
     cancel(order -> !executors.isRunning(order.agent) && !order.agent.equals(Executors.DRIVER));
     if (!scheduler.hasService()) {
-      senders.keySet().removeIf(id -> !executors.isRunning(id) && senders.get(id).underWay == 0);
+      Predicate<Sender> isIdle = sender -> sender.underWay == 0 && isQuiet(sender);
+      senders.keySet().removeIf(id -> !executors.isRunning(id) && isIdle.test(senders.get(id)));
     }
     Set<String> leaving = scheduler.decommissioned().keySet();
     List<Outputs> all = shuffles.all();
@@ -208,13 +268,16 @@ final class Keeper {
     for (Outputs shuffle : all) {
       boolean pays = pays(shuffle);
       long before = shuffle.bytesDeposited();
-      if (shuffle.bytesExpected() * (scheduler.givesBackFiles() ? 2 : 1) - before <= room) {
+      int copies = scheduler.givesBackFiles() ? 2 : 1;
+      boolean fits = shuffle.bytesExpected() * copies - before <= room;
+      if (fits) {
         for (var waiting : shuffle.bytesWaiting().entrySet()) {
           String executor = waiting.getKey();
           consider(shuffle, executor, waiting.getValue(), pays, leaving.contains(executor));
         }
         room -= shuffle.bytesDeposited() - before;
       }
+      reviewHold(shuffle, fits);
       Plan wanted = pays && shuffle.isMostlyWith(plan.owners()) ? plan : Plan.NONE;
       if (!wanted.equals(steered.getOrDefault(shuffle, Plan.NONE))) {
         steered.put(shuffle, wanted);
@@ -249,15 +312,15 @@ final class Keeper {
   private void consider(
       Outputs shuffle, String executor, long bytes, boolean pays, boolean isUrgent) {
     Sender sender = senders.get(executor);
-    if (sender == null) {
+    if (sender == null || !executors.isRunning(executor) && !scheduler.hasService()) {
       return;
     }
     boolean mayLeave = scheduler.givesBackFiles() && sender.idlePulses > 1;
-    if (settings.keep() == Keep.ALWAYS || pays || isUrgent || mayLeave) {
+    boolean isWanted = settings.keep() == Keep.ALWAYS || !shuffle.origin.isRepeatable();
+    boolean isCheap =
+        bytes + BYTES_PER_DEPOSIT <= shuffle.secondsToMake(bytes) * CHEAP_BYTES_PER_TASK_SECOND;
+    if (isWanted || pays || isUrgent || mayLeave || isCheap && scheduler.hasShuffleInUse()) {
       order(shuffle, executor, isUrgent);
-    } else if (bytes + BYTES_PER_DEPOSIT <= sender.credit && scheduler.hasShuffleInUse()) {
-      Deposit deposit = order(shuffle, executor, false);
-      sender.credit -= deposit == null ? 0 : deposit.bytes() + BYTES_PER_DEPOSIT;
     }
   }
 
@@ -299,23 +362,26 @@ final class Keeper {
     return shuffle.partitions() >= owners.size() && shuffle.bytesExpected() > links.sum();
   }
 
-  /** Null if the executor can send none now. */
-  private Deposit order(Outputs shuffle, String executor, boolean isUrgent) {
+  /** Orders a deposit, unless the executor can send none now. */
+  private void order(Outputs shuffle, String executor, boolean isUrgent) {
     Sender sender = senders.get(executor);
     Site site = executors.site(executor);
     Pulse pulse = site.host() == null ? null : sentry.pulse(site.host());
+    boolean isAwaited = !shuffle.origin.isRepeatable();
     if (pulse == null
         || plan.owners().isEmpty()
-        || sender.underWay >= DEPOSITS_AT_ONCE && !isUrgent
+        || (isAwaited ? sender.awaitedUnderWay : sender.underWay) >= DEPOSITS_AT_ONCE && !isUrgent
         || System.nanoTime() - sender.pausedUntilNanos < 0) {
-      return null;
+      return;
     }
     Coflow coflow;
     try {
       coflow = daemon.newCoflow();
+      hasDaemon = true;
     } catch (Unserved e) {
       // The driver could not renew its lease, and has warned that it has no daemon.
-      return null;
+      hasDaemon = false;
+      return;
     }
     // If the sources are to go, or there is no other owner, the daemons find the second host.
     Integer other = scheduler.givesBackFiles() ? null : plan.otherThan(site.host(), turn++);
@@ -335,18 +401,18 @@ final class Keeper {
     int mapsMax = Math.max(1, PIECES_MAX / shuffle.partitions());
     Deposit deposit = shuffle.begin(executor, mapsMax, pulse.linkBytesPerSecond() / 2, maker);
     if (deposit != null) {
-      sender.underWay++;
       String agent = agentFor(executor);
       orders.put(coflow, new Order(executor, agent, shuffle, deposit));
+      count(orders.get(coflow), 1);
       String label = scheduler.label("kept maps of shuffle " + id);
-      var order = new DepositOrder(deposit, site, label, isUrgent ? null : BACKGROUND);
+      Integer priority = isAwaited ? shuffle.origin.priority() : (Integer) BACKGROUND;
+      var order = new DepositOrder(deposit, site, label, isUrgent ? null : priority);
       if (agent.equals(Executors.DRIVER)) {
         depositor.start(order);
       } else {
         executors.tell(agent, order);
       }
     }
-    return deposit;
   }
 
   /** A shuffle service has the files of one that has left, and any host can name them. */

@@ -6,21 +6,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Admit;
 import tagflow.spark.Messages.Deposited;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.Pulse;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Relayed;
 import tagflow.spark.Messages.Site;
+import tagflow.spark.Messages.Stalled;
 import tagflow.spark.Messages.Unreadable;
 import tagflow.spark.Settings.Keep;
 
 /** On the driver: joins the parts that keep map outputs on other hosts, and runs their threads. */
 final class Keeping {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeping.class);
   private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
   private static final Duration MEND_INTERVAL = Duration.ofSeconds(1);
   private static final int RENEWALS_PER_LEASE = 4;
+  private static final int HOLDS_REMEMBERED = 1000;
 
   final Shuffles shuffles;
   private final ScheduledExecutorService orderer = Threads.named("keep");
@@ -35,7 +42,9 @@ final class Keeping {
   private final Relay relay;
   private final Helpers helpers;
   private final Inquest inquest;
-  private boolean isOn;
+  private final AtomicBoolean isTickQueued = new AtomicBoolean();
+  private final Map<Admit, Boolean> held = new Newest<>(HOLDS_REMEMBERED);
+  private volatile boolean isOn;
 
   Keeping(Scheduler scheduler, Executors executors, Daemon daemon, Settings settings) {
     this.scheduler = scheduler;
@@ -44,7 +53,7 @@ final class Keeping {
     upkeep = new Upkeep(daemon);
     shuffles = new Shuffles(executors, upkeep::release);
     sentry = new Sentry(daemon, settings.patience());
-    depositor = new Depositor(daemon, settings, this::onDeposited);
+    depositor = new Depositor(daemon, settings, this::onDepositNews);
     keeper = new Keeper(scheduler, executors, shuffles, sentry, daemon, settings, depositor);
     relay = new Relay(Executors.DRIVER, daemon);
     helpers = new Helpers(executors, relay);
@@ -97,8 +106,36 @@ final class Keeping {
     tellKeeper(() -> keeper.onPulse(pulse));
   }
 
-  void onDeposited(Deposited report) {
-    tellKeeper(() -> keeper.onDeposited(report));
+  /** A {@link Deposited} or a {@link Stalled}. */
+  void onDepositNews(Object news) {
+    if (news instanceof Stalled stalled) {
+      tellKeeper(() -> keeper.onStalled(stalled.coflow()));
+    } else {
+      tellKeeper(() -> keeper.onDeposited((Deposited) news));
+    }
+  }
+
+  /** A shuffle is read only once its maps are repeatable, are kept, or cannot be for now. */
+  Serializable admit(Admit request, Stage stage) {
+    if (stage == null || !shuffles.holdsReaders(request.shuffle()) || !keeper.hasDaemon()) {
+      return shuffles.admit(request, stage);
+    }
+    if (held.put(request, true) == null) {
+      LOG.info("Readers of shuffle {} wait for its maps to be kept", request.shuffle());
+    }
+    hurry();
+    return null;
+  }
+
+  /** Orders deposits now. Those of a stage's last maps then move while Spark plans the next. */
+  void hurry() {
+    if (isOn && !isTickQueued.getAndSet(true)) {
+      tellKeeper(
+          () -> {
+            isTickQueued.set(false);
+            keeper.tick();
+          });
+    }
   }
 
   void makeRoom(int host) {

@@ -1,5 +1,6 @@
 package tagflow.spark;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -17,9 +18,11 @@ final class Leases {
   private final Daemon daemon;
   private final Lookout lookout;
   private final Duration lease;
+  private final Duration patience;
 
-  Leases(Daemon daemon, Lookout lookout, Duration lease) {
-    this.lease = lease;
+  Leases(Daemon daemon, Lookout lookout, Settings settings) {
+    lease = settings.lease();
+    patience = settings.patience();
     this.daemon = daemon;
     this.lookout = lookout;
   }
@@ -52,12 +55,23 @@ final class Leases {
   private void close(StageAttempt attempt, Coflow coflow, boolean seal) {
     try {
       if (seal && seal(coflow)) {
-        daemon.awaitVerdict(coflow);
+        awaitVerdict(coflow);
       }
     } catch (Unserved e) {
       LOG.info("Could not wait for coflow {}: {}", coflow, e.getMessage());
     }
     delete(attempt, coflow, System.nanoTime() + lease.toNanos());
+  }
+
+  /** With every flow saved only the keepers' disks are awaited, and a release would fail it. */
+  private void awaitVerdict(Coflow coflow) throws Unserved {
+    long start = System.nanoTime();
+    JsonNode status;
+    do {
+      status = daemon.awaitVerdict(coflow);
+    } while (!status.path("state").asText().matches("complete|failed")
+        && status.path("flows_saved").equals(status.path("flows"))
+        && !Daemon.passed(start, patience));
   }
 
   /**

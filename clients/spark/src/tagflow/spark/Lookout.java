@@ -103,13 +103,7 @@ final class Lookout {
 
   private final class Watch {
     private final Coflow coflow;
-    private long progress;
-    private boolean allSaved;
-    private String lastObstacle;
-    private long lookedAtNanos = System.nanoTime();
-
-    /** How long it has had its turn since it last moved. */
-    private long stillNanos;
+    private final Stillness stillness = new Stillness();
 
     Watch(Coflow coflow) {
       this.coflow = coflow;
@@ -123,29 +117,15 @@ final class Lookout {
         String reason = "the driver gets no status of its coflow: " + e.getMessage();
         return new Standing(Set.of(), reason, false);
       }
-      Set<Integer> silent = silentHosts(status);
-      long flows = status.path("flows").asLong();
-      long flowsSaved = status.path("flows_saved").asLong();
-      String obstacle = obstacle(status);
-      long before = progress;
-      progress = status.path("bytes_saved").asLong() + flowsSaved;
-      boolean wasAllSaved = allSaved;
-      allSaved = flows == flowsSaved;
-      long now = System.nanoTime();
-      // Silent hosts are shunned, and the rest of the stage stays on Tagflow.
-      if (progress != before || allSaved != wasAllSaved || !silent.isEmpty()) {
-        stillNanos = 0;
-      } else if (obstacle != null) {
-        stillNanos += now - lookedAtNanos;
-        lastObstacle = obstacle;
-      }
-      lookedAtNanos = now;
-      boolean still = stillNanos > patience.toNanos();
-      String stall = still && !allSaved ? "its coflow has stopped moving: " + lastObstacle : null;
+      stillness.note(status);
+      boolean still = stillness.exceeds(patience);
+      boolean allSaved = stillness.isAllSaved();
+      String stall =
+          still && !allSaved ? "its coflow has stopped moving: " + stillness.lastObstacle() : null;
       if (stall != null && status.path("state").asText().equals("failed")) {
         stall = FAILED;
       }
-      return new Standing(silent, stall, still && allSaved);
+      return new Standing(silentHosts(status), stall, still && allSaved);
     }
   }
 
@@ -157,19 +137,6 @@ final class Lookout {
       }
     }
     return silent;
-  }
-
-  /** Why the coflow may save nothing, or null if it only waits for its turn. */
-  private static String obstacle(JsonNode status) {
-    boolean isBehind = false;
-    for (JsonNode holdup : status.path("holdups")) {
-      String cause = holdup.path("obstacle").asText(holdup.path("cause").asText());
-      if (cause.matches("lossy_link|blocked_source|no_room")) {
-        return cause + " on host " + holdup.path("host");
-      }
-      isBehind |= cause.equals("behind");
-    }
-    return isBehind ? null : "a disk may hang";
   }
 
   void stop() {

@@ -2,6 +2,7 @@ package tagflow.spark;
 
 import java.io.File;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
@@ -21,6 +22,7 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
   private final Partitioner partitioner;
   private final ShuffleDependency<?, ?, ?> shuffle;
   private final long map;
+  private final long startNanos = System.nanoTime();
   private final Digests digests = Digests.ofOriginals();
 
   /** Null once it is known that the rows must be {@link ReadBack read back}. */
@@ -114,8 +116,9 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
         File data = Packer.file(Batch.outputName(shuffle.shuffleId(), map) + ".data");
         tally = ReadBack.tally(shuffle, map, data, writer.getPartitionLengths());
       }
+      long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       // The driver has this before any question from a task that reads the output.
-      agent.tell(new Tallied(shuffle.shuffleId(), map, tally));
+      agent.tell(new Tallied(shuffle.shuffleId(), map, tally, millis));
     }
     return status;
   }

@@ -202,13 +202,19 @@ final class Messages {
   /** {@code failure} is null if the deposit is complete. */
   record Deposited(Coflow coflow, Failure failure) implements Serializable {}
 
-  record Tallied(int shuffle, long map, Tally tally) implements Serializable {}
+  /** A deposit has saved nothing for the patience. It may yet complete. */
+  record Stalled(Coflow coflow) implements Serializable {}
+
+  record Tallied(int shuffle, long map, Tally tally, long millis) implements Serializable {}
 
   /**
    * An executor asks whether a stage may read the outputs that Spark now lists. The answer is true,
-   * a {@link Declined}, or null for "ask again".
+   * a {@link Declined}, a {@link Missing}, or null for "ask again".
    */
   record Admit(StageAttempt stage, int shuffle) implements Serializable {}
+
+  /** A map was lost before it was kept, and must run again before anything reads its shuffle. */
+  record Missing() implements Serializable {}
 
   /** A decommissioned executor has no more maps that can be kept. */
   record MayExit() implements Serializable {}

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -96,6 +97,7 @@ final class Outputs extends StatusBase {
   }
 
   final Ledger ledger;
+  final Origin origin;
   final Attempts attempts = new Attempts();
   final Readers readers = new Readers();
 
@@ -108,18 +110,22 @@ final class Outputs extends StatusBase {
   private final Consumer<Deposit> release;
   private final Map<Long, Output> byMap = new HashMap<>();
   private final Map<Deposit, Holding> holdings = new HashMap<>();
+  private final Set<Holding> underWay = new HashSet<>();
 
   /** By executor, the outputs that wait for a deposit. */
   private final Map<String, Deque<Output>> backlogs = new HashMap<>();
 
   private final Map<String, Long> backlogBytes = new HashMap<>();
+  private final LongSummaryStatistics mapMillis = new LongSummaryStatistics();
   private long bytesMade;
   private long bytesDeposited;
   private boolean hasChanged;
+  private volatile boolean holdsReaders;
 
-  Outputs(ShuffleStatus like, Ledger ledger, Consumer<Deposit> release) {
+  Outputs(ShuffleStatus like, Ledger ledger, Origin origin, Consumer<Deposit> release) {
     super(like);
     this.ledger = ledger;
+    this.origin = origin;
     this.release = release;
   }
 
@@ -166,7 +172,32 @@ final class Outputs extends StatusBase {
     if (isWanted && output.holding == null && isListed(output)) {
       backlogs.computeIfAbsent(output.executor(), e -> new ArrayDeque<>()).add(output);
       backlogBytes.merge(output.executor(), output.bytes, Long::sum);
+      holdsReaders = !origin.isRepeatable();
     }
+  }
+
+  /** Whether a map that could give other rows next time is not kept yet, and soon can be. */
+  boolean holdsReaders() {
+    return holdsReaders;
+  }
+
+  /** Returns the executors whose unkept maps the readers have just stopped waiting for. */
+  synchronized Set<String> reviewHold(Predicate<String> canDeposit) {
+    if (origin.isRepeatable()) {
+      return Set.of();
+    }
+    Set<String> unkept = new HashSet<>(backlogBytes.keySet());
+    for (Holding holding : underWay) {
+      holding.outputs.stream().filter(this::isListed).forEach(it -> unkept.add(it.executor()));
+    }
+    boolean held = holdsReaders;
+    holdsReaders = unkept.stream().anyMatch(canDeposit);
+    return held && !holdsReaders ? unkept : Set.of();
+  }
+
+  boolean lacksMapThatMayChange() {
+    boolean lacksMap = numAvailableMapOutputs() < mapStatuses().length;
+    return lacksMap && partitions() > 0 && !origin.isRepeatable();
   }
 
   /** Decommissioning has moved an output's files. */
@@ -283,6 +314,7 @@ final class Outputs extends StatusBase {
     var holding = new Holding(maker.make(maps, bytes), List.copyOf(taken));
     taken.forEach(output -> output.holding = holding);
     holdings.put(holding.deposit, holding);
+    underWay.add(holding);
     bytesDeposited += bytes * holding.deposit.copies();
     return holding.deposit;
   }
@@ -291,6 +323,7 @@ final class Outputs extends StatusBase {
     Holding holding = holdings.get(deposit);
     if (holding != null) {
       holding.state = State.COMPLETE;
+      underWay.remove(holding);
       ledger.add(new Ledger.Kept(deposit));
       hasChanged = true;
     }
@@ -306,6 +339,7 @@ final class Outputs extends StatusBase {
     if (holding == null) {
       return false;
     }
+    underWay.remove(holding);
     for (Output output : holding.outputs) {
       output.holding = null;
       if (output.isSpared && isListed(output)) {
@@ -444,6 +478,15 @@ final class Outputs extends StatusBase {
     return bytesMade / Math.max(1, byMap.size()) * mapStatuses().length;
   }
 
+  synchronized void noteTime(long millis) {
+    mapMillis.accept(millis);
+  }
+
+  /** How long its maps take to make so many bytes. */
+  synchronized double secondsToMake(long bytes) {
+    return mapMillis.getAverage() / 1000 * byMap.size() * bytes / Math.max(1, bytesMade);
+  }
+
   /** With every copy. */
   synchronized long bytesDeposited() {
     return bytesDeposited;
@@ -460,6 +503,7 @@ final class Outputs extends StatusBase {
   synchronized void close() {
     holdings.keySet().forEach(release);
     holdings.clear();
+    underWay.clear();
     backlogs.clear();
     backlogBytes.clear();
     ledger.alertReaders();

@@ -3,13 +3,16 @@ package tagflow.spark;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Set;
 import tagflow.spark.Tally.Summary;
 
 /**
@@ -25,8 +28,24 @@ final class Pickles {
 
   private static final int SHARED_MAX = 1 << 20;
 
+  /**
+   * PySpark's functions that make a class or a type variable again, each with the place of its ID
+   * among their arguments, from the end. The ID is random if a task made the class.
+   */
+  private static final Map<String, Integer> MAKERS =
+      Map.of("_make_skeleton_class", 2, "_make_skeleton_enum", 2, "_make_typevar", 1);
+
+  /** These fill in what has been made, so a class counts by its contents. */
+  private static final Set<String> FILLERS = Set.of("_class_setstate", "_function_setstate");
+
   private static final class Value {
     long digest;
+
+    /** Of a string that may name such a function. */
+    String text = "";
+
+    /** Of a function, and of the result of a filler. */
+    String function = "";
   }
 
   /** The values above a mark. The oldest are folded into digests, so a long tuple takes no memory. */
@@ -135,17 +154,28 @@ final class Pickles {
         case 0x90 -> fill(popMark(), 1);
         case 'b' -> fill(pop(1), 1);
         // POP and POP_MARK.
-        case '0' -> pop(1);
+        case '0' -> discard(pop(1));
         case '1' -> popMark();
         // TUPLE and FROZENSET.
-        case 't', 0x91 -> push(popMark().foldAll(1).ordered);
+        case 't', 0x91 -> push(withoutId(popMark()).foldAll(1).ordered);
         default -> {
           int length = in.position() - at;
           long digest = code + (length == 0 ? 0 : Digests.ofBytes(in.array(), at, length));
+          Value last = frame.loose.peekLast();
+          Value first = null;
           for (int part = parts(code); part > 0; part--) {
-            digest = Digests.mix(digest + frame.loose.removeLast().digest);
+            first = frame.loose.removeLast();
+            digest = Digests.mix(digest + first.digest);
           }
-          push(digest);
+          Value made = push(digest);
+          // SHORT_BINUNICODE, STACK_GLOBAL and REDUCE.
+          if (code == 0x8c && length > 0 && in.get(at) == '_') {
+            made.text = new String(in.array(), at, length, StandardCharsets.UTF_8);
+          } else if (code == 0x93) {
+            made.function = last.text;
+          } else if (code == 'R' && FILLERS.contains(first.function)) {
+            made.function = first.function;
+          }
         }
       }
     }
@@ -155,10 +185,26 @@ final class Pickles {
     return below.isEmpty() && frame.loose.size() == 1;
   }
 
-  private void push(long digest) {
+  private Frame withoutId(Frame items) {
+    Integer place = frame.loose.isEmpty() ? null : MAKERS.get(frame.loose.getLast().function);
+    if (place != null) {
+      List<Value> arguments = new ArrayList<>(items.loose);
+      items.loose.removeLastOccurrence(arguments.get(arguments.size() - place));
+    }
+    return items;
+  }
+
+  private void discard(Frame item) {
+    if (FILLERS.contains(item.loose.getLast().function)) {
+      fill(item, 1);
+    }
+  }
+
+  private Value push(long digest) {
     Value value = new Value();
     value.digest = digest;
     frame.push(value);
+    return value;
   }
 
   private Frame pop(int count) {

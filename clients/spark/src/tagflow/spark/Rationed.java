@@ -14,6 +14,9 @@ import tagflow.spark.Read.Block;
 final class Rationed implements Flows {
   private static final int HOLDERS_MAX = 256;
 
+  /** Up to here a read asks for its flows before it is used, which takes more connections. */
+  private static final int EARLY_HOLDERS_MAX = 32;
+
   /** The executor's, by when each last began a flow. */
   private static final Set<Rationed> HOLDERS = new LinkedHashSet<>();
 
@@ -24,10 +27,18 @@ final class Rationed implements Flows {
   /** The flows must go on from the same byte after they are closed. */
   Rationed(Flows flows) {
     this.flows = flows;
-    hold();
+    inUse.lock();
+    try {
+      if (hold() <= EARLY_HOLDERS_MAX) {
+        flows.askEarly();
+      }
+    } finally {
+      inUse.unlock();
+    }
   }
 
-  private void hold() {
+  /** Gives the number of holders. */
+  private int hold() {
     synchronized (HOLDERS) {
       HOLDERS.remove(this);
       for (var oldest = HOLDERS.iterator(); HOLDERS.size() >= HOLDERS_MAX && oldest.hasNext(); ) {
@@ -37,6 +48,7 @@ final class Rationed implements Flows {
       }
       HOLDERS.add(this);
       holds = true;
+      return HOLDERS.size();
     }
   }
 

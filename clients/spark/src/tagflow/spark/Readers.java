@@ -78,6 +78,10 @@ final class Readers {
     return true;
   }
 
+  synchronized boolean hasAdmittedAny() {
+    return product != null || !running.isEmpty();
+  }
+
   private static Reading reading(
       Stage stage, org.apache.spark.scheduler.Stage definition, int shuffle) {
     long date = stage.firstTask();

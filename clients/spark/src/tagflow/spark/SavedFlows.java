@@ -45,6 +45,9 @@ abstract class SavedFlows implements Flows {
   /** A request whose answer has not been looked at. */
   private Http.Response asked;
 
+  /** Whether the latest request came from {@link #askEarly}. */
+  private boolean isEarly;
+
   private Http.Response response;
 
   /** That of {@link #response}, or of a relayed answer. */
@@ -76,11 +79,12 @@ abstract class SavedFlows implements Flows {
     return unstarted.values();
   }
 
-  /** Sends the request now, so that the daemon can work while the task does. */
-  void askEarly() {
+  @Override
+  public void askEarly() {
     try {
       daemon.requirePresent();
       ask();
+      isEarly = true;
     } catch (IOException | Unserved e) {
       // The first flow's turn brings another attempt.
     }
@@ -104,7 +108,20 @@ abstract class SavedFlows implements Flows {
       throw Unserved.damaged("flow " + flow + " is longer than its index entries say");
     }
     idleMs = 0;
-    return persist(this::readHeader);
+    return persist(this::readHeaderOrAskAgain);
+  }
+
+  /** An early request can overtake the batches that it names, so its refusal proves nothing. */
+  private int readHeaderOrAskAgain() throws IOException, Unserved {
+    try {
+      return readHeader();
+    } catch (Unserved e) {
+      if (!isEarly) {
+        throw e;
+      }
+      close();
+      return readHeader();
+    }
   }
 
   /** Why no other flow can be expected, or null. */
@@ -265,6 +282,7 @@ abstract class SavedFlows implements Flows {
   /** Gives up its connections. A later call goes on from the same byte. */
   @Override
   public void close() {
+    isEarly = false;
     body = null;
     if (asked != null) {
       asked.close();

@@ -123,7 +123,10 @@ final class Sentry {
     return found.collect(Collectors.toCollection(HashSet::new));
   }
 
+  /** A trial that is cut short would stay on its host until its lease ends. */
   void stop() {
+    threads.shutdown();
+    Threads.await(threads, patience);
     threads.shutdownNow();
   }
 }

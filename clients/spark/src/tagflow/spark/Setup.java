@@ -1,6 +1,7 @@
 package tagflow.spark;
 
 import java.util.Arrays;
+import java.util.Locale;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,13 @@ final class Setup {
   /** Dynamic allocation with no shuffle service gives back an executor's files with it. */
   static boolean givesBackFiles(SparkConf conf) {
     return conf.getBoolean("spark.dynamicAllocation.enabled", false) && !hasService(conf);
+  }
+
+  /** Not through the log, where PySpark and the shells show only warnings. */
+  static void announce(Settings settings, boolean keeps) {
+    String keep = (keeps ? settings.keep() : Settings.Keep.NEVER).name().toLowerCase(Locale.ROOT);
+    System.err.printf(
+        "Tagflow's plugin is on, with keep=%s and socket %s%n", keep, settings.socket());
   }
 
   static void warnUnused(String reason) {

@@ -10,6 +10,7 @@ import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import scala.collection.JavaConverters;
 import tagflow.spark.Messages.Admit;
+import tagflow.spark.Messages.Missing;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.ReadLedger;
 import tagflow.spark.Messages.Tallied;
@@ -75,19 +76,28 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
       outputs.close();
     }
     var ledger = new Ledger((Integer) shuffle, executors);
-    return empty == null ? null : new Outputs(empty, ledger, release);
+    Origin origin = TagflowShuffleManager.originOf(ledger.shuffle);
+    return empty == null ? null : new Outputs(empty, ledger, origin, release);
   }
 
   void onTallied(Tallied report) {
     if (get(report.shuffle()) instanceof Outputs outputs) {
       outputs.attempts.noteTally(report.map(), report.tally());
+      outputs.noteTime(report.millis());
     }
+  }
+
+  boolean holdsReaders(int shuffle) {
+    return get(shuffle) instanceof Outputs outputs && outputs.holdsReaders();
   }
 
   /** Spark takes nothing from the tasks of a {@code stage} that is null. */
   Serializable admit(Admit request, Stage stage) {
     if (stage == null || !(get(request.shuffle()) instanceof Outputs input)) {
       return true;
+    }
+    if (input.lacksMapThatMayChange() && !input.readers.hasAdmittedAny()) {
+      return new Missing();
     }
     input.attempts.judge();
     return input.readers.admit(
