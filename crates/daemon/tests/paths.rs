@@ -240,7 +240,7 @@ async fn altered_and_repeated_datagrams_are_counted_and_change_nothing() {
     };
     let [_, receiver] = Pair::start(slow(), Some(noisy)).transfer().await;
     assert!(receiver.sealing.rejected > 300 && receiver.sealing.replayed > 300);
-    assert_met(&receiver, "host 0 and wire version 7");
+    assert_met(&receiver, "host 0 and wire version 4");
 }
 
 #[tokio::test]

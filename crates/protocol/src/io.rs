@@ -11,6 +11,10 @@ pub use crate::transport::{
 };
 use crate::{CoflowId, Digest, FlowKey, HostId, Nanos, Ticket};
 
+/// The version that brought the envelope, its ciphers, the handshake and the control header. A host refuses any other by
+/// name. A later version that keeps all of those is agreed in the handshake instead.
+pub const WIRE_VERSION: u8 = 6;
+
 /// The small flows of so many sources may be sent in turns, so that each reader's lie together.
 pub const MOST_WOVEN_SOURCES: usize = 16;
 

@@ -9,6 +9,7 @@ At the next start mid is not bound, so var/vol shows an empty mid/x of the syste
 With --control var is no file system of its own.
 """
 
+import glob
 import os
 import sys
 
@@ -39,5 +40,5 @@ with SecondDisk(1) as c:
     bind(home + "/mid/x", home + "/var/vol")
     c.start(0)
     got = c.check(0, *saved) if c.daemons[0].poll() is None else "no daemon"
-    made = os.path.exists(home + "/mid/x/d/format-5")
+    made = bool(glob.glob(home + "/mid/x/d/format-*"))
 finish(not made, f"a new store was made: {made}; the saved flow gives {got}")

@@ -29,6 +29,6 @@ with rig.Cluster(4) as c:
     c.start(3)
     read = c.check(1, url, data)
 rig.finish(
-    "host 3 and wire version 4" in new and "wire version 5" in old and read == "ok",
+    "host 3 and wire version 4" in new and "wire version 6" in old and read == "ok",
     f"the upgraded hosts say {new!r}, the other says {old!r}, and then a read gives {read}",
 )

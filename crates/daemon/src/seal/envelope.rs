@@ -13,12 +13,10 @@
 
 use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
+pub use tagflow_protocol::io::WIRE_VERSION;
 use tagflow_protocol::transport::DataHeader;
 pub use tagflow_protocol::transport::{DATA_OVERHEAD, STRIPES};
 
-/// The version that brought this envelope and the handshake. Later ones keep both, and are agreed
-/// in the handshake.
-pub const WIRE_VERSION: u8 = 5;
 pub const HEADER_BYTES: usize = 14;
 pub const TAG_BYTES: usize = 16;
 pub const SALT_BYTES: usize = 8;

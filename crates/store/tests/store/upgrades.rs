@@ -120,7 +120,7 @@ fn a_disk_that_missed_the_upgrade_is_merged_and_ends_the_wait_for_it() {
     assert_eq!(host.store.awaited_journal(), None);
     for directory in ["moved-a", "moved-b"] {
         let has = |name: &str| root.path().join(directory).join(name).exists();
-        assert!(has("format-5") && !has("format-3"));
+        assert!(has(&format!("format-{}", tagflow_store::FORMAT_VERSION)) && !has("format-3"));
     }
 }
 

@@ -173,6 +173,10 @@ pub enum Change {
     /// An operator has accepted, at this [date](super::Restore::at_ms), that the chain goes on from here.
     #[n(11)]
     Restored(#[n(0)] u64),
+    /// As `Destroyed`, though some group may lose a quorum by it, which the chain [notes](super::Chain::given_up).
+    /// Formats up to 5 have `Destroyed` for that too, and note nothing.
+    #[n(12)]
+    GivenUp(#[n(0)] HostId),
 }
 
 impl Change {
@@ -185,7 +189,8 @@ impl Change {
             | Self::SetRetiring { host, .. }
             | Self::Evict(host)
             | Self::Leave(host)
-            | Self::Destroyed(host) => Some(host),
+            | Self::Destroyed(host)
+            | Self::GivenUp(host) => Some(host),
             Self::Moved { .. }
             | Self::Nominate { .. }
             | Self::Restored(_)

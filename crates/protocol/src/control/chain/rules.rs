@@ -78,7 +78,7 @@ impl Chain {
             Proposal::Change(change) => change,
             Proposal::GiveUp(host) => {
                 self.check_given_up(&[host], seen)?;
-                return Ok((!self.is_destroyed(host)).then_some(Change::Destroyed(host)));
+                return Ok((!self.is_destroyed(host)).then_some(Change::GivenUp(host)));
             }
             Proposal::Admit {
                 machine,
@@ -143,7 +143,7 @@ impl Chain {
                 Ok(!self.is_destroyed(host))
             }
             Change::Moved { group, voters } => self.may_record(*group, voters),
-            Change::Nominate { .. } => Ok(false),
+            Change::Nominate { .. } | Change::GivenUp(_) => Ok(false),
             // Every host that was restored asks for it.
             &Change::Restored(at_ms) => {
                 Ok(self.branch().last_restore.epoch <= seen && self.restored_ms() < at_ms)

@@ -310,6 +310,7 @@ impl Chain {
     }
 
     /// Takes the next entry. The root's steward has judged its changes, so none can fail here.
+    /// **What a released kind of change does never changes,** since one host replays it where another has a snapshot.
     pub fn apply(&mut self, entry: &Entry) {
         assert_eq!(entry.parent, self.tip, "an entry follows its parent");
         self.begin(entry.id);
@@ -355,7 +356,8 @@ impl Chain {
             }
             Change::Evict(host) => self.demote(host, Standing::Evicted),
             Change::Leave(host) => self.demote(host, Standing::Left),
-            Change::Destroyed(host) => {
+            Change::Destroyed(host) => self.demote(host, Standing::Destroyed),
+            Change::GivenUp(host) => {
                 if self.lacks_quorum_without(host) {
                     self.given_up = Some(self.restored_ms());
                 }
@@ -418,12 +420,12 @@ impl Chain {
         }
     }
 
-    /// Hosts that have left are dropped before evicted ones, and transient ones before stable ones.
     /// The date of the last acceptance under which a quorum of some group was declared destroyed.
     pub fn given_up(&self) -> Option<u64> {
         self.given_up
     }
 
+    /// Hosts that have left are dropped before evicted ones, and transient ones before stable ones.
     fn demote(&mut self, host: HostId, standing: Standing) {
         self.edit(host, |seat| seat.standing = standing);
         if self.seats.len() - self.active().len() <= MAX_ABSENT {

@@ -22,7 +22,7 @@ use crate::control::record::Value;
 use crate::control::register::Slot;
 use crate::{CoflowId, FlowId, Ticket};
 
-/// Starts every key of formats 4 and 5. Those of earlier formats start with a lower byte.
+/// Starts every key of format 4 and later. Those of earlier formats start with a lower byte.
 const KEY_MARK: u8 = 0x40;
 
 /// Pages of last records are numbered from 1, which leaves room for `None` in a keeper's index.

@@ -1,4 +1,4 @@
-//! The bytes of wire format 3. A change to them needs a new `WIRE_VERSION`.
+//! The bytes of the transport's frames. A change to them needs a new `WIRE_VERSION`.
 
 use super::super::rack::{Capacity, Usage, Want};
 use super::super::rank::Class;
