@@ -70,7 +70,7 @@ impl Ticket {
         self.host == HostId::MAX
     }
 
-    /// As [`Self::is_copy_of`]. On a disk of format 4, a loan may have its borrower's number and its coflow's salt.
+    /// As [`Self::is_copy_of`]. On a disk of format 4 or 5, a loan may have its borrower's number and its coflow's salt.
     pub fn is_loan_of(self, coflow: Self) -> bool {
         self.is_loan() || (self.salt == coflow.salt && self.host != coflow.host)
     }

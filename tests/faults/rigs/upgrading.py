@@ -5,10 +5,20 @@ import signal
 import time
 from pathlib import Path
 
+import addressed
 import rig
+from rigs import operating
 from rigs.operating import sh
 
-NEW, rig.BINARY = rig.BINARY, os.environ["TAGFLOW_OLD"]
+NEW, OLD = rig.BINARY, os.environ["TAGFLOW_OLD"]
+rig.BINARY = OLD
+
+
+class Site(addressed.Site, operating.Site):
+    def exits(self):
+        """The last words of each host that has exited."""
+        ended = [host for host, it in self.daemons.items() if it.poll() is not None]
+        return {host: self.log(host).splitlines()[-1] for host in ended}
 
 
 def upgrade(c, meanwhile=lambda: None, also=()):
@@ -39,7 +49,7 @@ def upgrade_sender(c, meanwhile=lambda: None):
 
 def miss_call_during_upgrade(c, path, meanwhile, **fields):
     """Host 3 is the first to stop, and `path` is then submitted. Gives the coflow's outcome, and that of a read."""
-    rig.BINARY = os.environ["TAGFLOW_OLD"]
+    rig.BINARY = OLD
     c.boot()
     c.stop(3)
     data = Path(path).read_bytes()

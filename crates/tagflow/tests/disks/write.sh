@@ -2,7 +2,7 @@
 # Has a released daemon write three hosts' disks, with every kind of record, for
 # `service/upgrade.rs` to open. An archive that is checked in is never written again. It needs root.
 #
-#     write.sh TAGFLOW ARCHIVE.tar.gz
+#     write.sh TAGFLOW ARCHIVE.tar.gz [--lose-quorum]
 set -euo pipefail
 tagflow=$(realpath "$1") archive=$(realpath "$2") dir=$(mktemp -d /tmp/disks.XXXXXX)
 trap 'kill -9 $(jobs -p) 2>/dev/null || true; rm -rf "$dir"' EXIT
@@ -126,6 +126,21 @@ kill -9 $(jobs -p) || true
 wait
 rm -rf host-*/data/faults
 files=(host-*/data)
+if [ "${3:-}" = --lose-quorum ]; then
+    # Every host is restored from a backup. A coflow then completes, and another stays open.
+    for host in 0 1 2; do cp -a host-$host/data backup && rm -r host-$host/data && mv backup host-$host/data; done
+    for host in 0 1 2; do "$tagflow" daemon --config "host-$host/tagflow.toml" --log-level error & done
+    sleep 3
+    "$tagflow" restore accept --config host-0/tagflow.toml && call 0 POST host/reload
+    for host in 0 1 2; do until call $host GET host | grep -q '"handovers_left":0'; do sleep 0.1; done; done
+    for body in "$one" '{"open": true}'; do
+        issued=$(call 0 POST ids | jq -r .id | tee -a issued)
+        call 0 PUT "coflows/$issued" -d "$body"
+    done
+    sleep 2
+    kill -9 $(jobs -p) && wait
+    files+=(issued)
+fi
 if since_format 4; then
     files+=(hosts.txt host-*/host.key)
     # As on a file system with no times of birth. Otherwise the extracted disks would count as restored.

@@ -150,6 +150,42 @@ fn a_disk_of_release_0_6_0_opens_whole() {
 }
 
 #[test]
+fn a_disk_of_release_0_7_0_opens_whole() {
+    assert_opens_with_copies("format-5.tar.gz");
+}
+
+#[test]
+fn so_it_does_after_a_lost_quorum() {
+    let _addresses = ARCHIVED_ADDRESSES.lock();
+    let mut site = site_with("format-5-after-lost-quorum.tar.gz", Some(2));
+    let issued = std::fs::read_to_string(site.path("issued")).unwrap();
+    let [complete, open] = [0, 1].map(|n| issued.lines().nth(n).unwrap().parse().unwrap());
+    for _ in 0..2 {
+        site.start_all();
+        block_on(async {
+            let client = site.client(1);
+            for (id, expected) in [
+                (id(2), Ok(State::Complete)),
+                (id(6), Err(Some(Code::Conflict))),
+                (complete, Ok(State::Complete)),
+                (open, Ok(State::Open)),
+            ] {
+                let state = client.status(id).await.map(|it| it.state);
+                assert_eq!(state.map_err(|it| it.code()), expected, "{id}");
+            }
+            for id in [id(14), complete] {
+                let reader = client.read(id, FlowId { batch: 0, index: 0 }).await;
+                assert_eq!(reader.unwrap().bytes().await.unwrap(), LETTERS);
+            }
+            // The loss still bars an ID that is dated before it.
+            let refusal = client.submit(id(99), &Submission::open(None)).await;
+            assert_eq!(refusal.unwrap_err().code(), Some(Code::Conflict));
+        });
+        (0..3).for_each(|host| site.stop(host, Signal::KILL));
+    }
+}
+
+#[test]
 fn a_copy_that_0_6_0_has_retired_is_kept_under_its_coflows_id() {
     let _addresses = ARCHIVED_ADDRESSES.lock();
     let mut site = site_with("format-4-of-0.6.0.tar.gz", Some(2));

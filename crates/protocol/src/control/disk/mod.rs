@@ -92,7 +92,7 @@ impl Key {
 }
 
 /// The value under [`Key::Hosts`].
-#[derive(Encode, Decode)]
+#[derive(Debug, Encode, Decode)]
 pub struct StoredLists {
     #[n(0)]
     pub current: HostList,
@@ -105,7 +105,7 @@ pub struct StoredLists {
 }
 
 /// The value under [`Key::Slot`].
-#[derive(Encode, Decode)]
+#[derive(Debug, Encode, Decode)]
 pub struct StoredSlot {
     #[n(0)]
     pub slot: Slot<Value>,
@@ -122,7 +122,7 @@ impl From<Slot<Value>> for StoredSlot {
 }
 
 /// The value under [`Key::Charge`].
-#[derive(Encode, Decode)]
+#[derive(Debug, Encode, Decode)]
 pub struct StoredCharge {
     #[cbor(n(0), with = "codec::arc")]
     pub tenant: Arc<str>,
@@ -134,7 +134,7 @@ pub struct StoredCharge {
 }
 
 /// What is stored of a charge. The flows on disk may show more bytes.
-#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Reservation {
     /// The room that it had been given, for whatever bytes.
     #[n(0)]

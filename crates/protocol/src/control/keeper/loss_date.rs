@@ -9,16 +9,19 @@
 
 use minicbor::{Decode, Encode};
 
-use super::Keeper;
 use super::archive::MAX_ID_LEAD_MS;
 use super::copy::RegisterCopy;
+use super::{Keeper, StoredTenure};
 use crate::control::chain::GroupId;
 use crate::control::context::Context;
 use crate::control::message::groups::LossDate;
+use crate::control::record::LastLoss;
 use crate::{CoflowId, MILLISECOND};
 
 /// Keepers find one loss within so long of each other, as a rule.
 const SAME_LOSS_MS: u64 = 60_000;
+/// The age of a date from format 5 or earlier, which had none. Only clocks say what came before it.
+const AGELESS: u64 = u64::MAX;
 
 impl LossDate {
     /// That of a loss which is found now.
@@ -41,29 +44,35 @@ impl LossDate {
     }
 }
 
-/// As a keeper stores it.
+/// A date's age, as a keeper stores it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct StoredLossDate {
+pub struct StoredAge {
     #[n(0)]
-    date: LossDate,
+    pub age_ms: u64,
     /// The host's running time when it had that age.
     #[n(1)]
-    running_ms: u64,
+    pub running_ms: u64,
 }
 
-impl StoredLossDate {
-    pub fn now(self, cx: &Context) -> LossDate {
-        let age_ms = self.date.age_ms + cx.running_ms().saturating_sub(self.running_ms);
-        LossDate {
-            age_ms,
-            ..self.date
-        }
+impl StoredTenure {
+    pub(super) fn loss_date(&self, cx: &Context) -> Option<LossDate> {
+        let ms = self.lost_ms?;
+        let age_ms = self.loss_age.map_or(AGELESS, |it| {
+            (it.age_ms).saturating_add(cx.running_ms().saturating_sub(it.running_ms))
+        });
+        Some(LossDate { ms, age_ms })
     }
 }
 
 impl Keeper {
     pub(super) fn loss_date(&self, cx: &Context, group: GroupId) -> Option<LossDate> {
-        Some(self.tenures.get(&group)?.stored.lost?.now(cx))
+        self.tenures.get(&group)?.stored.loss_date(cx)
+    }
+
+    pub(super) fn last_loss(&self, cx: &Context, id: CoflowId) -> Option<LastLoss> {
+        let LossDate { ms, age_ms } = self.loss_date(cx, cx.group_of(id))?;
+        let was_told = age_ms != AGELESS;
+        Some(LastLoss { ms, was_told })
     }
 
     /// The keeper has found that a quorum of the group has lost state.
@@ -102,7 +111,9 @@ impl Keeper {
         let known = self.loss_date(cx, group);
         // Slow clocks may have dated a later loss, whose finder did not know of the earlier.
         let is_younger = |it: LossDate| {
-            known.is_some_and(|known| it.ms != known.ms && it.age_ms + SAME_LOSS_MS < known.age_ms)
+            known.is_some_and(|known| {
+                it.ms != known.ms && it.age_ms < known.age_ms.saturating_sub(SAME_LOSS_MS)
+            })
         };
         let is_news =
             date.is_some_and(|it| known.is_none_or(|known| known.ms < it.ms) || is_younger(it));
@@ -111,7 +122,9 @@ impl Keeper {
             return false;
         };
         let running_ms = cx.start_ageing();
-        tenure.stored.lost = Some(StoredLossDate { date, running_ms });
+        let LossDate { ms, age_ms } = date;
+        tenure.stored.lost_ms = Some(ms);
+        tenure.stored.loss_age = Some(StoredAge { age_ms, running_ms });
         self.store_tenure(cx, group);
         self.recalled_token = self.last_token;
         true
@@ -120,8 +133,11 @@ impl Keeper {
     /// Whether some date would bar new IDs again, if a restart took the running time back.
     pub fn has_young_loss(&self, cx: &Context) -> bool {
         let old_ms = 2 * (MAX_ID_LEAD_MS + cx.config().retention / MILLISECOND);
-        let mut dates = self.tenures.values().filter_map(|it| it.stored.lost);
-        dates.any(|it| it.now(cx).age_ms < old_ms)
+        let mut dates = self
+            .tenures
+            .values()
+            .filter_map(|it| it.stored.loss_date(cx));
+        dates.any(|it| it.age_ms < old_ms)
     }
 
     /// Whether a quorum that was given up, or a cluster that has given this one up, may admit the ID too.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 
 use super::copy::Past;
-use super::loss_date::StoredLossDate;
+use super::loss_date::StoredAge;
 use super::{Keeper, list_to_inherit};
 use crate::control::chain::{GroupId, Voters};
 use crate::control::context::{Context, Records, Timer};
@@ -16,7 +16,7 @@ use crate::control::register::{Ballot, Recall, Slot};
 use crate::{HostId, Nanos};
 
 /// The value under [`Key::Group`].
-#[derive(Clone, Encode, Decode)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub struct StoredTenure {
     #[n(0)]
     pub voters: Voters,
@@ -36,10 +36,13 @@ pub struct StoredTenure {
     pub loss: Option<u32>,
     /// When the group last [lost a quorum](super::loss). It passes to every later voter.
     #[n(6)]
-    pub lost: Option<StoredLossDate>,
+    pub lost_ms: Option<u64>,
     /// The disk has had no part in the group before, nor kept coflows under a host list.
     #[n(7)]
     pub is_first: Option<bool>,
+    /// Of `lost_ms`.
+    #[n(8)]
+    pub loss_age: Option<StoredAge>,
 }
 
 /// A host has one for each group that it votes in, has voted in, or has been asked to take.
@@ -192,7 +195,8 @@ impl Keeper {
             has_copy: false,
             is_partial: false,
             loss: old.as_ref().and_then(|it| it.stored.loss),
-            lost: old.as_ref().and_then(|it| it.stored.lost),
+            lost_ms: old.as_ref().and_then(|it| it.stored.lost_ms),
+            loss_age: old.as_ref().and_then(|it| it.stored.loss_age),
             is_first: (old.is_none()
                 && self.inheritance.lists.is_none()
                 && voters.generation > 0

@@ -92,7 +92,8 @@ pub struct Entry {
     /// The task that its batch is an attempt at.
     #[n(3)]
     pub task: Option<u32>,
-    /// The logical clock's reading when a steward took its call. Tag 4 had one with no era, in format 4.
+    /// The logical clock's reading when a steward took its call. Tag 4 had one with no era in formats 4 and 5,
+    /// and is skipped: an upgrade stops all hosts, which ends every era.
     #[n(6)]
     pub date: Option<Date>,
     /// Set if its call got no success before the log had its sources' sums. Releases before 0.7.0 gave no such promise.

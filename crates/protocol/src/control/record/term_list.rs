@@ -31,7 +31,7 @@ pub fn encode<C, W: Write>(list: &[(FlowId, Digest)], e: &mut Encoder<W>, _: &mu
 }
 
 pub fn decode<C>(d: &mut Decoder, _: &mut C) -> Result<Vec<(FlowId, Digest)>, Error> {
-    // Disk formats up to 4 have an array of pairs.
+    // Disk formats up to 5 have an array of pairs.
     if d.datatype()? != Type::Bytes {
         return d.decode();
     }

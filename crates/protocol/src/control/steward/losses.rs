@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::HostId;
 use crate::control::message::Promise;
-use crate::control::record::Record;
+use crate::control::record::{LastLoss, Record};
 use crate::control::register::Proposer;
 
 type Hosts = SmallVec<[HostId; 6]>;
@@ -23,14 +23,15 @@ pub struct Losses {
     /// The latest date of a lost quorum, by the word of a keeper that has no record.
     lost_ms: Option<u64>,
     /// The last loss that any keeper has named.
-    pub last: Option<u64>,
+    pub last: Option<LastLoss>,
 }
 
 impl Losses {
     pub fn is_shown_by(promise: &Promise) -> bool {
         promise.has_lost_state.is_some()
             || promise.is_issued.is_some()
-            || promise.lost_ms.or(promise.last_loss).is_some()
+            || promise.lost_ms.is_some()
+            || promise.last_loss.is_some()
     }
 
     pub fn on_promise(&mut self, from: HostId, promise: &Promise) {
@@ -66,7 +67,7 @@ impl Losses {
 
     /// Whether a lost quorum may have given a settled coflow's flows to holders that this record lacks.
     pub fn may_hide_holders_of<V>(&self, record: &Record, votes: &Proposer<V>) -> bool {
-        self.are_quorum(votes) || record.was_admitted_before(self.last, self.last)
+        self.are_quorum(votes) || record.was_admitted_before(self.last, self.last.map(|it| it.ms))
     }
 
     /// Whether an ID that no keeper has a record of may have had one.

@@ -10,6 +10,8 @@
 #[cfg(test)]
 pub(super) mod golden;
 mod name;
+#[cfg(test)]
+mod pinned;
 mod renew;
 mod returned;
 #[cfg(test)]

@@ -14,6 +14,7 @@ pub fn line(format: u8, name: &str) -> &'static str {
         include_str!("format-2.txt"),
         include_str!("format-3.txt"),
         include_str!("format-4.txt"),
+        include_str!("format-5.txt"),
     ];
     let mut lines = files[usize::from(format) - 2].lines();
     let rest = lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
