@@ -11,7 +11,7 @@ from .client import Client
 from .daemons import HOSTS, LINK_GBPS, Daemons, check
 from .load import Load, add_arguments, note_limits
 from .maintenance import Maintenance
-from .record import Fault
+from .record import Call, Fault
 
 
 def configure(home: Path, table: str, key: str, value: str | None) -> None:
@@ -23,6 +23,15 @@ def configure(home: Path, table: str, key: str, value: str | None) -> None:
     if value is not None:
         lines.insert(lines.index(f"[{table}]") + 1, f"{key} = {value}")
     path.write_text("\n".join(lines) + "\n")
+
+
+def is_mixed(client: Client, host: int) -> bool:
+    """Whether the host comes to say that a peer has sent what it does not know."""
+    for _ in range(100):
+        if "sent a message" in str(client.once(Call("host", host)).answer):
+            return True
+        time.sleep(0.1)
+    return False
 
 
 def roll(
@@ -43,6 +52,8 @@ def roll(
         client.recorder.write(
             "fault", Fault("down", [host], start, time.time(), binary)
         )
+        if pretends and host == HOSTS[-2] and not is_mixed(client, HOSTS[-1]):
+            sys.exit("The new hosts did not play another release.")
 
 
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:

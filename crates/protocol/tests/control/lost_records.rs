@@ -784,3 +784,74 @@ fn a_reader_is_answered_whenever_the_quorum_is_lost_as_its_reading_is_recorded()
     }
     assert!(were_served.contains(&true) && were_served.contains(&false));
 }
+
+/// Takes out of every disk what format 6 has added on lost quorums: the last two fields of a tenure, and the last of a record.
+fn rewrite_in_format_5(cluster: &mut Cluster) {
+    let shorten = |value: &mut Vec<u8>, at: usize, kept: u64| {
+        let mut decoder = minicbor::Decoder::new(&value[at..]);
+        let fields = decoder.array().unwrap().unwrap();
+        let (header, mut ends) = (at + decoder.position(), Vec::new());
+        for _ in 0..fields {
+            decoder.skip().unwrap();
+            ends.push(at + decoder.position());
+        }
+        if fields > kept {
+            value.drain(ends[kept as usize - 1]..ends[fields as usize - 1]);
+            value[header - 1] -= (fields - kept) as u8;
+        }
+    };
+    for (key, value) in (cluster.disks.values_mut()).flat_map(|disk| &mut disk.records) {
+        let record_at = value
+            .windows(3)
+            .position(|it| matches!(it, [0x98, 34..=64, 0x83]));
+        match (key[1], record_at) {
+            (11, _) => shorten(value, 1, 7),
+            (4, Some(at)) => shorten(value, at, 33),
+            _ => {}
+        }
+    }
+}
+
+/// Host 2 has missed the admissions, so it cannot tell by itself that they came after the loss.
+#[test]
+fn a_loss_under_format_5_still_bars_only_what_came_before_it() {
+    let mut cluster = with_worker();
+    let before = admit(&mut cluster, 0);
+    wipe_quorum(&mut cluster);
+    let after = [(); 8].map(|()| issue(&mut cluster, 0));
+    cluster.kill(2);
+    assert_eq!(
+        ask(&mut cluster, 0, &after, open()),
+        [const { Ok(None) }; 8]
+    );
+    cluster.sleep(SECOND);
+    (0..2).for_each(|host| cluster.kill(host));
+    rewrite_in_format_5(&mut cluster);
+    (0..3).for_each(|host| cluster.boot(host));
+    let states = ask(&mut cluster, 2, &after, Call::Status);
+    assert_eq!(states, [const { Ok(None) }; 8]);
+    assert_eq!(ask(&mut cluster, 2, &before, Call::Status), [CONFLICT; 8]);
+
+    // The day of refusals is counted from the loss, and not from the upgrade.
+    (0..3).for_each(|host| cluster.kill(host));
+    cluster.sleep(25 * 3_600 * SECOND);
+    (0..3).for_each(|host| cluster.boot(host));
+    cluster.sleep(SECOND);
+    let own = cluster.id();
+    assert_eq!(ask(&mut cluster, 0, &[own], open()), [Ok(None)]);
+}
+
+#[test]
+fn every_id_that_a_worker_issues_after_a_lost_quorum_is_admitted() {
+    let mut cluster = with_worker();
+    wipe_quorum(&mut cluster);
+    cluster.network.narrow_queue_bytes = 1 << 20;
+    for slow in 0..3 {
+        cluster.network.narrow = [(slow, 10_000)].into();
+        for _ in 0..8 {
+            cluster.sleep(SECOND);
+            let id = issue(&mut cluster, 3);
+            assert_eq!(ask(&mut cluster, 3, &[id], open()), [Ok(None)]);
+        }
+    }
+}

@@ -356,7 +356,7 @@ fn samples(format: u8) -> impl Iterator<Item = Sample> {
 }
 
 #[test]
-fn the_present_format_keeps_its_bytes() {
+fn the_present_format_keeps_its_golden_bytes() {
     let line = |it: Sample| {
         let (key, value) = (hex_of(&it.key.to_bytes()), hex_of(&it.value));
         (it.name, format!("{key}={value}"))
