@@ -3,7 +3,7 @@
 use axum::extract::State;
 use serde::Deserialize;
 use tagflow_api::{self as api, BatchState, Code, CoflowId};
-use tagflow_protocol::request::{self, BatchEvent, Call, Fate, Following, Response};
+use tagflow_protocol::request::{self, BatchEvent, Call, Caller, Fate, Following, Response};
 use utoipa::IntoParams;
 
 use super::auth::{Author, Known};
@@ -149,6 +149,10 @@ pub async fn follow(
     let watch = match wait {
         Call::Watch(known) => Some(known),
         _ => None,
+    };
+    let caller = Caller {
+        wait_ms: Some(wait_ms),
+        ..caller
     };
     let ask = |waits, watch| {
         app.call(

@@ -485,3 +485,43 @@ fn so_does_a_reroute_to_a_dead_host_that_has_a_dropped_batch() {
     cluster.boot(6);
     assert_eq!(verdict(&mut cluster, id), Ok(2));
 }
+
+#[test]
+fn a_failed_coflow_counts_no_dropped_batch_as_saved() {
+    for (is_down, shares_write) in [(true, false), (true, true), (false, true)] {
+        let (mut cluster, id) = opened(6);
+        cluster.ok(0, id, add(0, &[0, 1, 3], &[2]));
+        cluster.ok(0, id, add(1, &[1], &[2]));
+        cluster.ok(0, id, add(2, &[1], &[4]));
+        cluster.sleep(SECOND);
+        cluster.kill(4);
+        cluster.ok(0, id, add(3, &[1], &[4]));
+        cluster.ok(0, id, Call::Withdraw { number: 3 });
+        if is_down {
+            cluster.kill(2);
+        }
+        let withdrawal = cluster.start(0, id, Call::Withdraw { number: 0 });
+        if !shares_write {
+            cluster.finish(withdrawal);
+        }
+        let status = cluster.ok(0, id, Call::Cancel);
+        assert_eq!((status.flows, status.flows_saved), (2, 2));
+        assert!((FLOW_BYTES..=2 * FLOW_BYTES).contains(&status.bytes_saved));
+    }
+}
+
+#[test]
+fn every_status_of_two_copies_shows_a_holder_that_has_died() {
+    for call in [add(0, &[1], &[2]), Call::Seal, Call::Cancel, Call::Wait] {
+        let mut cluster = Cluster::new(6);
+        cluster.caller.spare_copies = 1;
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, add(0, &[1], &[2]));
+        assert_eq!(verdict(&mut cluster, id), Ok(1));
+        cluster.sleep(SECOND);
+        cluster.kill(2);
+        let status = cluster.ok(0, id, call.clone());
+        assert_eq!(status.risks.len(), 1, "{call:?}");
+    }
+}

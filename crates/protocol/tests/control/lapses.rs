@@ -4,7 +4,7 @@ use tagflow_protocol::request::{Call, Response};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
-use crate::reroutes::cut_off;
+use crate::reroutes::{cut_off, reroute};
 
 pub const LEASE: Nanos = 8 * SECOND;
 /// When the roll call begins, since the steward adds an eighth.
@@ -130,4 +130,40 @@ fn a_lease_lapses_while_its_receivers_restart_in_turn() {
 #[test]
 fn a_lease_lapses_while_its_receivers_die_in_turn() {
     assert_lapses_among(30 * SECOND, Cluster::kill);
+}
+
+#[test]
+fn a_receiver_that_is_cut_off_at_any_moment_of_its_relief_is_waited_for() {
+    let mut served = 0;
+    for hops in 0..80 {
+        let (mut cluster, id) = complete(6, 0, &[2]);
+        cluster.sleep(SECOND);
+        cluster.start(0, id, reroute(0, &[], &[(2, 3)]));
+        cluster.sleep(hops * (HOP + SYNC) / 4);
+        cut_off(&mut cluster, 2);
+        cluster.sleep(100 * SECOND);
+        if is_served(&mut cluster, id) {
+            served += 1;
+            assert!(!cluster.ok(5, id, Call::Status).released, "{hops}");
+        }
+    }
+    assert!((1..80).contains(&served), "the cuts span the relief");
+}
+
+#[test]
+fn a_wait_renews_the_lease_for_no_longer_than_its_caller_waits() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    let opening = Call::Submit {
+        whole: None,
+        estimate: None,
+        lease_ms: Some(LEASE / MILLISECOND),
+    };
+    cluster.ok(0, id, opening);
+    cluster.caller.wait_ms = Some(50);
+    let wait = cluster.start(3, id, Call::Wait);
+    cluster.sleep(50 * MILLISECOND);
+    cluster.on(3, |host, _| host.abandon_request(wait));
+    cluster.sleep(END);
+    assert!(cluster.ok(5, id, Call::Status).released);
 }

@@ -75,6 +75,8 @@ struct Pending {
     may_outrun_issue: bool,
     /// Unless this host has since given up its permits.
     began: Option<Nanos>,
+    /// See [`Caller::wait_ms`].
+    leaves_at: Option<Nanos>,
     deadline: Nanos,
 }
 
@@ -233,7 +235,7 @@ impl Control {
                 self.end_step(*call, (request, until), response)
             }
             (Origin::Reader(request, flow), response) => {
-                self.end_read(net, (number, call), (request, flow), response)
+                self.end_read(net, call, (request, flow), response)
             }
             (Origin::Member(ticket), Response::Error(error)) => {
                 self.members

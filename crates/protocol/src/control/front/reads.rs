@@ -72,7 +72,7 @@ impl Control {
     pub(super) fn end_read(
         &mut self,
         net: &mut Port,
-        (number, mut call): (u64, Box<Pending>),
+        mut call: Box<Pending>,
         (request, flow): (RequestId, FlowId),
         response: Response,
     ) {
@@ -110,8 +110,10 @@ impl Control {
             };
             (call.op, call.target) = (self.question_for(id, &call.caller, flow, standing), None);
             call.began = Some(self.cx.now());
-            self.front.insert(number, call);
-            return self.retry_call(number);
+            // A late answer to the last question must earn no permit from now.
+            self.front.last_call += 1;
+            self.front.insert(self.front.last_call, call);
+            return self.retry_call(self.front.last_call);
         }
         let is_elsewhere = matches!(&response, Response::Error(e) if e.code == Code::WrongHost);
         let mut parked = self.front.parked.remove(&id).unwrap_or_default();

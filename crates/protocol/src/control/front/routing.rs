@@ -41,6 +41,7 @@ impl Control {
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
         let mut pending = Pending {
+            leaves_at: (caller.wait_ms).map(|ms| self.cx.now() + ms * MILLISECOND),
             may_outrun_issue: matches!(op, Op::Submit { .. }) && id.is_issued(),
             id,
             caller,
@@ -126,7 +127,7 @@ impl Control {
                     .filter(|it| is_hushed(&self.cx, it.host)),
                 _ => None,
             },
-            left_ms: (call.waits_until())
+            left_ms: (call.waits_until().or(call.leaves_at))
                 .map(|until| until.saturating_sub(self.cx.now()) / MILLISECOND),
             cut: call.cut.take(),
             waits_until: match call.origin {
@@ -277,6 +278,7 @@ impl Control {
         let current = call.target == Some(from);
         match answer {
             Answer::Status(status) => self.end_call(net, number, Response::Status(status)),
+            Answer::Confirmed => self.end_call(net, number, Response::Permitted),
             Answer::Unbound(status, senders) => {
                 self.end_call(net, number, Response::Unbound(status, senders))
             }

@@ -230,6 +230,9 @@ pub enum Answer {
     /// The readings wait for their turn, and the answer will follow.
     #[n(6)]
     Queued,
+    /// A receiver has been told the owner's key, and the verdict if there is one. Nothing shows that the term still leads.
+    #[n(11)]
+    Confirmed,
     #[n(8)]
     Batches(#[n(0)] Box<BatchNews>),
     #[n(9)]

@@ -11,7 +11,7 @@ use crate::control::message::{Answer, Standing, ToMember};
 use crate::control::record::{self, Record};
 use crate::control::shares::routes::{no_flow, wrong_host};
 use crate::request::{Error, HolderState, Status, Verdict};
-use crate::{FlowId, HostId};
+use crate::{FlowId, HostId, Nanos};
 
 impl Steward {
     /// Answers the held calls that can be.
@@ -22,7 +22,7 @@ impl Steward {
         let (woken, seen) = self.wake(cx);
         cx.count_looks(woken.len() as u64);
         self.share_with_rejoiners(cx, &woken);
-        let status = OnceCell::new();
+        let (status, mut lacks_write) = (OnceCell::new(), false);
         for place in woken {
             let mut held = self.held.take(place);
             let is_chosen = held.write <= self.term.chosen.number;
@@ -30,12 +30,21 @@ impl Steward {
                 .then(|| self.answer(cx, &mut held, &status))
                 .flatten()
             {
-                Some(answer) => {
+                Some(answer) if held.may_get(&answer, &self.term.chosen) => {
                     self.note_answer(cx, &held);
                     cx.answer(held.from, held.call, answer);
+                    continue;
                 }
-                None => self.held.put(place, self.cues_of(cx, &held), held),
+                Some(_) if held.first_write < self.term.next_write() => {
+                    held.write = held.first_write
+                }
+                Some(_) => (held.write, lacks_write) = (self.term.touch(), true),
+                None => {}
             }
+            self.held.put(place, self.cues_of(cx, &held), held);
+        }
+        if lacks_write {
+            self.term.flush(cx);
         }
         self.held.set_seen(seen);
     }
@@ -73,11 +82,7 @@ impl Steward {
         let decided = record.verdict.is_some();
         let awaited = held.awaited.as_ref().filter(|_| !decided);
         let mut unbound = awaited.map_or(Vec::new(), |it| self.pursue_sums(cx, &record, it));
-        if let Some(after) = &mut held.follows
-            && self.has_news(&record, after)
-        {
-            return Some(self.news(cx, &record, *after));
-        }
+        let has_news = (held.follows.as_mut()).is_some_and(|after| self.has_news(&record, after));
         if let Hold::Loan {
             borrowing,
             is_for_sources,
@@ -102,30 +107,8 @@ impl Steward {
                 bar.is_none()
             });
         }
-        if matches!(held.hold, Hold::Status | Hold::Risks)
-            && record.verdict == Some(Verdict::Complete)
-        {
-            let until = cx.now() + 2 * cx.link().patience();
-            let crew = self
-                .crew
-                .as_mut()
-                .filter(|_| matches!(held.hold, Hold::Risks));
-            let since = crew.map_or(0, |it| it.poll_holders(cx, &record));
-            held.hold = Hold::Holders { since, until };
-        }
         let outcome = match (&mut held.hold, &mut self.crew) {
-            (&mut Hold::Holders { since, until }, Some(crew)) => {
-                (until <= cx.now() || crew.has_heard_all_holders(cx, &record, since))
-                    .then_some(())?;
-                if since > 0 {
-                    let risks = crew.risks(cx, &record, since);
-                    return Some(Answer::Status(Status {
-                        risks,
-                        ..self.status(cx, &record)
-                    }));
-                }
-                Ok(())
-            }
+            _ if has_news => Ok(()),
             (&mut Hold::Added { position, .. }, Some(_))
                 if let log = &self.term.log
                     && let Some(number) = log.get(position).batch_number()
@@ -222,6 +205,9 @@ impl Steward {
             (Hold::Readings(_), _) if !decided => return None,
             (Hold::Confirm | Hold::Readings(_), Some(crew)) => {
                 crew.confirm(cx, &record, held.from);
+                if held.first_write > self.term.chosen.number {
+                    return Some(Answer::Confirmed);
+                }
                 Ok(())
             }
             (Hold::Locate(flow, standing), _) => {
@@ -229,21 +215,49 @@ impl Steward {
             }
             _ => Ok(()),
         };
-        Some(match (outcome, held.follows) {
-            (Err(error), _) => Answer::Error(error),
-            (Ok(()), Some(after)) => self.news(cx, &record, after),
-            (Ok(()), None) if !unbound.is_empty() => {
-                (!self.waits_for_sums(cx, held, &unbound)).then_some(())?;
-                unbound.sort_by_key(|&host| !cx.link().is_silent(host));
-                Answer::Unbound(self.status(cx, &record), unbound)
-            }
-            (Ok(()), None) => {
-                Answer::Status(status.get_or_init(|| self.status(cx, &record)).clone())
-            }
+        if let Err(error) = outcome {
+            return Some(Answer::Error(error));
+        } else if !unbound.is_empty() {
+            (!self.waits_for_sums(cx, held, &unbound)).then_some(())?;
+            unbound.sort_by_key(|&host| !cx.link().is_silent(host));
+        }
+        let status = match self.hear_holders(cx, held, &record)? {
+            0 => status.get_or_init(|| self.status(cx, &record, 0)).clone(),
+            since => self.status(cx, &record, since),
+        };
+        Some(match held.follows {
+            Some(after) => self.news(&record, after, status),
+            None if unbound.is_empty() => Answer::Status(status),
+            None => Answer::Unbound(status, unbound),
         })
     }
 
-    pub(super) fn status(&self, cx: &Context, record: &Record) -> Status {
+    /// For a call that lacks only its status. Returns from when holders' reports count for that, once they are in.
+    ///
+    /// An operator may go by any status of a coflow with two copies to destroy a holder, so those are all asked.
+    fn hear_holders(
+        &mut self,
+        cx: &mut Context,
+        held: &mut Held,
+        record: &Record,
+    ) -> Option<Nanos> {
+        let Some(crew) = self.crew.as_mut() else {
+            return Some(0);
+        };
+        if std::mem::take(&mut held.asks_holders) {
+            let since = (record.wanted_copies() > 1).then(|| crew.poll_holders(cx, record));
+            let (since, until) = (since.unwrap_or(0), cx.now() + 2 * cx.link().patience());
+            held.hold = Hold::Holders { since, until };
+        }
+        match held.hold {
+            Hold::Holders { since, until } => (until <= cx.now()
+                || crew.has_heard_all_holders(cx, record, since))
+            .then_some(since),
+            _ => Some(0),
+        }
+    }
+
+    fn status(&self, cx: &Context, record: &Record, since: Nanos) -> Status {
         let mut status = record.status();
         let lease_ms = record.lease_ms().map_or(0, |_| record.lease.shortest_ms());
         status.lease_ms = (!record.released).then_some(lease_ms);
@@ -253,7 +267,7 @@ impl Steward {
             status.holdups = crew.holdups(cx);
             status.troubles = crew.troubles(cx).collect();
         } else if let Some(crew) = self.crew.as_ref().filter(|_| record.failure().is_none()) {
-            status.risks = crew.risks(cx, record, 0);
+            status.risks = crew.risks(cx, record, since);
         }
         status
     }

@@ -11,7 +11,7 @@ use crate::control::record::fates::{superseded, withdrawn};
 use crate::control::record::{Entry, Log, Record};
 use crate::control::shares;
 use crate::control::shares::sizes;
-use crate::request::{BatchNews, Code, Error};
+use crate::request::{BatchNews, Code, Error, Status};
 
 const MAX_DROPPED: u32 = 1_000_000;
 
@@ -158,13 +158,13 @@ impl Steward {
     }
 
     /// `record` must have been chosen.
-    pub(super) fn news(&self, cx: &Context, record: &Record, after: u32) -> Answer {
+    pub(super) fn news(&self, record: &Record, after: u32, status: Status) -> Answer {
         let (events, next) = self.term.log.events(after, record.tip.len);
         Answer::Batches(Box::new(BatchNews {
             events,
             next,
             is_over: record.verdict.is_some() && next >= record.tip.len,
-            status: self.status(cx, record),
+            status,
         }))
     }
 

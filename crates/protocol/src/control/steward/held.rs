@@ -10,8 +10,9 @@ use smallvec::{SmallVec, smallvec};
 
 use super::binding::Awaited;
 use super::crew::Stocktaking;
+use super::term::Write;
 use super::waking::Seen;
-use crate::control::message::{Borrowing, Readings, Standing};
+use crate::control::message::{Answer, Borrowing, Readings, Standing};
 use crate::request::{Error, PartitionQuery, Troubles};
 use crate::sparse::{Collection, Sparse};
 use crate::{FlowId, HostId, Nanos, Ticket};
@@ -21,7 +22,11 @@ pub struct Held {
     pub from: HostId,
     pub call: u64,
     pub write: u32,
+    /// The first that was sent after it came.
+    pub first_write: u32,
     pub hold: Hold,
+    /// It came after the coflow was complete, so its status is to wait for the holders' word.
+    pub asks_holders: bool,
     /// The lease does not run while it waits.
     pub renews: bool,
     /// It is answered with the fates from this position in the log, and as soon as there is one.
@@ -33,8 +38,6 @@ pub struct Held {
 pub enum Hold {
     Error(Error),
     Status,
-    /// The same, but an operator may go by it to destroy a holder, so all are asked.
-    Risks,
     /// The same for a submission or a seal, whose write may wait until then for a verdict to share it, or for so
     /// many sums.
     Quiet {
@@ -94,6 +97,25 @@ pub enum Hold {
 }
 
 impl Held {
+    /// Whether it may have this answer, which is from the `chosen` write.
+    ///
+    /// **Only a write that was sent after the call came shows that this term still led then.** Without one, a
+    /// status could be stale, and the leader's lease would not count the call.
+    pub fn may_get(&self, answer: &Answer, chosen: &Write) -> bool {
+        let record = chosen.value.as_deref();
+        self.first_write <= chosen.number
+            || record.is_some_and(|it| it.released)
+            || match answer {
+                // No client hears of these, and they earn no permit.
+                Answer::Waiting | Answer::Confirmed => true,
+                // These only lead to flows, which have the right bytes or none.
+                Answer::Columns(_) | Answer::Lent(..) => {
+                    record.is_some_and(|it| it.lease.keeps_flows())
+                }
+                _ => false,
+            }
+    }
+
     /// For a term that has `heard` so many sums.
     pub fn can_wait(&self, now: Nanos, heard: usize) -> bool {
         matches!(self.hold, Hold::Quiet { until, sums } if now < until && heard < sums)
@@ -194,41 +216,44 @@ impl Collection for Index {
 }
 
 #[derive(Default)]
-pub struct HeldCalls(Sparse<Index>);
+pub struct HeldCalls {
+    index: Sparse<Index>,
+    /// No place is given twice, so a call that is taken out keeps its own.
+    next: Place,
+}
 
 impl HeldCalls {
     pub fn is_empty(&self) -> bool {
-        self.0.calls.is_empty()
+        self.index.calls.is_empty()
     }
 
     pub fn only(&self) -> Option<&Held> {
-        self.iter().next().filter(|_| self.0.calls.len() == 1)
+        self.iter().next().filter(|_| self.index.calls.len() == 1)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Held> {
-        self.0.calls.values().map(|it| &it.0)
+        self.index.calls.values().map(|it| &it.0)
     }
 
     pub fn get(&self, place: Place) -> &Held {
-        &self.0.calls[&place].0
+        &self.index.calls[&place].0
     }
 
     pub fn places(&self) -> Vec<Place> {
-        self.0.calls.keys().copied().collect()
+        self.index.calls.keys().copied().collect()
     }
 
     pub fn have(&self, need: Need) -> bool {
-        self.0.needs[need as usize] > 0
+        self.index.needs[need as usize] > 0
     }
 
     pub fn push(&mut self, held: Held) {
-        let place = self.0.calls.last_key_value().map_or(0, |it| it.0 + 1);
-        self.put(place, held.first_cues(), held);
+        self.next += 1;
+        self.put(self.next, held.first_cues(), held);
     }
 
-    /// No call may be pushed until this one is put back or answered.
     pub fn take(&mut self, place: Place) -> Held {
-        self.0.edit(|index| {
+        self.index.edit(|index| {
             let (held, cues) = *index.calls.remove(&place).expect("it is held");
             for cue in cues {
                 index.cues.remove(&(cue, place));
@@ -241,20 +266,19 @@ impl HeldCalls {
     }
 
     pub fn put(&mut self, place: Place, cues: Cues, held: Held) {
-        self.0.edit(|index| {
+        self.index.edit(|index| {
             index.cues.extend(cues.iter().map(|&cue| (cue, place)));
             for (count, has) in index.needs.iter_mut().zip(held.needs()) {
                 *count += u32::from(has);
             }
-            let other = index.calls.insert(place, Box::new((held, cues)));
-            assert!(other.is_none(), "each call has a place of its own");
+            index.calls.insert(place, Box::new((held, cues)));
         });
     }
 
     /// Changes the calls that wait for this, in nothing that their cues or needs rest on.
     pub fn edit(&mut self, cue: Cue, mut change: impl FnMut(&mut Hold)) {
         let places = Vec::from_iter(self.awaiting(cue..=cue));
-        self.0.edit(|index| {
+        self.index.edit(|index| {
             for place in places {
                 (index.calls.entry(place)).and_modify(|it| change(&mut it.0.hold));
             }
@@ -264,17 +288,17 @@ impl HeldCalls {
     /// In order of cue, and then of place.
     pub fn awaiting(&self, cues: RangeInclusive<Cue>) -> impl Iterator<Item = Place> {
         let keys = (*cues.start(), 0)..=(*cues.end(), Place::MAX);
-        self.0.cues.range(keys).map(|it| it.1)
+        self.index.cues.range(keys).map(|it| it.1)
     }
 
     /// The first after this one that any call has.
     pub fn cue_after(&self, cue: Cue) -> Option<Cue> {
-        let mut later = self.0.cues.range((cue, Place::MAX)..);
+        let mut later = self.index.cues.range((cue, Place::MAX)..);
         later.next().map(|it| it.0)
     }
 
     pub fn first_cue(&self) -> Option<Cue> {
-        self.0.cues.first().map(|it| it.0)
+        self.index.cues.first().map(|it| it.0)
     }
 
     pub fn awaits(&self, topic: Topic) -> bool {
@@ -288,24 +312,24 @@ impl HeldCalls {
 
     /// How things stood when the calls were last woken, unless all have come since.
     pub fn take_seen(&mut self) -> Option<Seen> {
-        self.0.edit(|index| index.seen.take())
+        self.index.edit(|index| index.seen.take())
     }
 
     pub fn set_seen(&mut self, seen: Seen) {
-        self.0.edit(|index| index.seen = Some(seen));
+        self.index.edit(|index| index.seen = Some(seen));
     }
 
     /// Returns how many things it looked at.
     pub fn audit(&self) -> usize {
         let (mut cues, mut needs) = (BTreeSet::new(), [0; NEEDS]);
-        for (&place, call) in &self.0.calls {
+        for (&place, call) in &self.index.calls {
             cues.extend(call.1.iter().map(|&cue| (cue, place)));
             for (count, has) in needs.iter_mut().zip(call.0.needs()) {
                 *count += u32::from(has);
             }
         }
-        assert_eq!((&cues, needs), (&self.0.cues, self.0.needs));
-        self.0.calls.len()
+        assert_eq!((&cues, needs), (&self.index.cues, self.index.needs));
+        self.index.calls.len()
     }
 }
 

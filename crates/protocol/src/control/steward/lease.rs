@@ -12,7 +12,7 @@ use super::Steward;
 use super::crew::Crew;
 use super::held::{Held, Hold, Need};
 use super::holds::Review;
-use super::roll_call::{Claims, RollCall, has_hold, is_gone, may_serve_reads, time_for_unasked};
+use super::roll_call::{Claims, RollCall, has_hold, is_gone, time_for_unasked};
 use super::term::Term;
 use crate::control::context::Context;
 use crate::control::record::{Record, permit_span, renewal_period};
@@ -117,11 +117,7 @@ impl Lease {
         }
         let counts = self.is_closing(length);
         let reads_until = self.permits_end(term) + length;
-        let claims = Claims {
-            term,
-            crew,
-            reads_until,
-        };
+        let claims = Claims { term, reads_until };
         if let Some(took) = self.roll_call.as_mut().and_then(|it| it.took(cx, claims)) {
             self.end_roll_call(cx);
             if counts && took <= slack(cx, stretch).max(self.excused) && term.hears_quorum(cx) {
@@ -241,7 +237,7 @@ impl Steward {
         }
         let lease = &mut self.lease;
         // Its last boot may have served a read that it never told of.
-        if (self.crew.as_ref()).is_some_and(|it| may_serve_reads(&self.term, it, host)) {
+        if (lease.roll_call.as_ref()).is_some_and(|it| it.servers.contains(&host)) {
             let read_at = lease
                 .permits_end(&self.term)
                 .min(cx.now().saturating_sub(uptime));

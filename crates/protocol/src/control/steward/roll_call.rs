@@ -45,35 +45,35 @@ pub fn has_hold(term: &Term, host: HostId) -> bool {
     term.value.as_ref().is_some_and(|it| it.is_held_at(host))
 }
 
-pub fn may_serve_reads(term: &Term, crew: &Crew, host: HostId) -> bool {
-    let formers = term
-        .value
-        .as_ref()
-        .and_then(|it| it.former_holders.as_ref());
+/// The hosts that may have flows and a permit.
+fn servers(cx: &Context, term: &Term, crew: &Crew) -> BTreeSet<HostId> {
+    // The crew follows the chosen record, so it may not know of a host that a later write lists again.
+    let records = || [&term.value, &term.chosen.value].into_iter().flatten();
     // Such a record may not name all the holders.
-    let has_gone_back = term.value.as_deref().is_some_and(Record::has_gone_back);
-    has_gone_back || crew.may_serve_reads(host) || formers.is_some_and(|it| it.contains(&host))
+    match records().any(|it| it.has_gone_back()) {
+        true => cx.chain().peers().collect(),
+        false => records().flat_map(|it| crew.servers(it)).collect(),
+    }
 }
 
 /// What says whom a roll call must wait for.
 #[derive(Clone, Copy)]
 pub struct Claims<'a> {
     pub term: &'a Term,
-    pub crew: &'a Crew,
     /// Until then, a read under a permit may be less than a lease old.
     pub reads_until: Nanos,
 }
 
 impl Claims<'_> {
     /// Whether flows could be deleted under a reader, if the lease lapsed without this host's answer.
-    fn has_any(self, cx: &Context, host: HostId) -> bool {
+    fn has_any(self, cx: &Context, host: HostId, may_serve: bool) -> bool {
         let deletes = self
             .term
             .value
             .as_deref()
             .is_some_and(Record::lapse_deletes);
-        let serves = || cx.now() < self.reads_until && may_serve_reads(self.term, self.crew, host);
-        cx.chain().is_peer(host) && (has_hold(self.term, host) || (deletes && serves()))
+        let serves = may_serve && cx.now() < self.reads_until;
+        cx.chain().is_peer(host) && (has_hold(self.term, host) || (deletes && serves))
     }
 }
 
@@ -87,6 +87,8 @@ pub struct RollCall {
     /// Each with how often its link has been reset since. Those links are watched, so that none is
     /// forgotten with the question in it, and one that is lost is not waited for twice.
     awaited: BTreeMap<HostId, u32>,
+    /// As it began. A host can get a first permit only by renewing the lease, or with the verdict, which does that.
+    pub servers: BTreeSet<HostId>,
 }
 
 impl RollCall {
@@ -97,21 +99,18 @@ impl RollCall {
         term: &mut Term,
         crew: &Crew,
     ) -> Option<Box<Self>> {
-        let mut hosts = BTreeSet::from([cx.host()]);
+        let servers = servers(cx, term, crew);
+        let mut hosts = &servers | &BTreeSet::from([cx.host()]);
         if asks_all(cx) {
             hosts.extend(cx.chain().peers());
         } else if let Some(record) = &term.value {
-            hosts.extend(record.hosts_with_holds().chain(crew.hosts_to_ask()));
-            hosts.extend(record.former_holders.iter().flatten());
+            hosts.extend(record.hosts_with_holds().chain(crew.hosts()));
         }
         let now = cx.now();
         let (turns, pace) = cx.turns();
         turns.take_roll_call(now, pace, hosts.len()).then_some(())?;
         hosts.retain(|&it| {
-            it == cx.host()
-                || !is_gone(cx, it)
-                || has_hold(term, it)
-                || may_serve_reads(term, crew, it)
+            it == cx.host() || !is_gone(cx, it) || has_hold(term, it) || servers.contains(&it)
         });
         for &host in &hosts {
             cx.rewatch(None, Some(host), Watch::Loose);
@@ -123,6 +122,7 @@ impl RollCall {
             heard_at: now,
             write: Some(term.touch()),
             awaited: hosts.into_iter().map(|it| (it, 0)).collect(),
+            servers,
         }))
     }
 
@@ -161,7 +161,9 @@ impl RollCall {
         let is_overdue = self.began + cx.config().host_timeout <= cx.now();
         let is_excused = |(&host, &resets): (&HostId, &u32)| {
             let is_absent = is_gone(cx, host) || (is_overdue && resets > 1);
-            host != cx.host() && is_absent && !claims.has_any(cx, host)
+            host != cx.host()
+                && is_absent
+                && !claims.has_any(cx, host, self.servers.contains(&host))
         };
         (self.write.is_none() && self.awaited.iter().all(is_excused))
             .then(|| self.heard_at.saturating_sub(self.began + ANSWER_PAUSE))

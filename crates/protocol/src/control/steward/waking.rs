@@ -76,7 +76,6 @@ impl Steward {
             // These wait for their write, and perhaps for sums.
             Hold::Error(_)
             | Hold::Status
-            | Hold::Risks
             | Hold::Quiet { .. }
             | Hold::Inventory(None)
             | Hold::Locate(..)

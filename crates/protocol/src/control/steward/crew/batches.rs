@@ -11,7 +11,7 @@ use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::fates::{BatchWord, Dropped, Fates};
 use crate::control::record::sums::SourceSum;
-use crate::control::record::{Log, Reading};
+use crate::control::record::{Log, Reading, Saved};
 use crate::control::register::Ballot;
 use crate::control::shares::Part;
 use crate::control::shares::routes::{Plans, Routed, undecodable};
@@ -215,6 +215,23 @@ impl Tally {
 }
 
 impl MemberView {
+    /// Takes from its progress all that it may have counted of these parts, whose batch was `added` there.
+    fn discount(&mut self, parts: &[Part], added: u32) {
+        let entries = || parts.iter().flat_map(|part| &part.receives);
+        if added < self.progress_below && entries().next().is_some() {
+            let flows = parts.iter().map(Part::flows_in).sum();
+            let bytes = entries().try_fold(0, |sum, it| Some(it.bytes?.saturating_add(sum)));
+            let Saved {
+                flows: had,
+                bytes: all,
+            } = self.progress;
+            self.progress = Saved {
+                flows: had.saturating_sub(flows),
+                bytes: bytes.map_or(0, |it| all.saturating_sub(it)),
+            };
+        }
+    }
+
     /// Takes away its parts of the batch that the entry at this position drops.
     fn give_up(&mut self, parts: &[Part], position: u32) {
         let changes = || parts.iter().filter_map(|part| part.change.as_ref());
@@ -482,6 +499,7 @@ impl Crew {
             batches.tell((log, self.shared), &parts, &mut fates);
             if is_drop {
                 member.rouse(cx);
+                member.discount(&parts, added);
                 member.give_up(&parts, position);
             } else {
                 fates.read = of_flows(&parts, &tally.read);
@@ -496,6 +514,23 @@ impl Crew {
         if is_drop {
             self.forget_batch(number);
         }
+    }
+
+    /// What is known to be saved, for a verdict that ends this log. It counts no batch that the log drops.
+    pub fn saved_at_end(&mut self, log: &Log) -> Saved {
+        // Members hear of no drop that is in doubt.
+        let told = if log.doubts_drops { 0 } else { self.shared };
+        for position in (told..log.len()).filter(|&at| log.get(at).is_drop()) {
+            let Some(added) = log.position_of(log.get(position).number()) else {
+                continue;
+            };
+            for (host, parts) in parts_before(log, added, position).unwrap_or_default() {
+                if let Some(mut member) = self.members.edit_host(host) {
+                    member.discount(&parts, added);
+                }
+            }
+        }
+        self.saved()
     }
 
     /// Fails the coflow, or only the source's batch if that is independent.

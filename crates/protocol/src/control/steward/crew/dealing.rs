@@ -383,6 +383,7 @@ impl Crew {
             serial: member.serial,
             is_in_debt: member.is_in_debt || record.debtors.binary_search(&host).is_ok(),
             progress: member.progress,
+            progress_below: member.progress_below,
             speaker: member.next_speaker(),
             told: member.told.take(),
             awaited_since: member.awaited_since,

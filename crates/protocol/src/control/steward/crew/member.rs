@@ -70,6 +70,8 @@ pub(super) struct MemberView {
     pub summed_batches: Sparse<BTreeSet<u32>>,
     /// For a status. Unlike `saved`, it stands until the next report.
     pub progress: Saved,
+    /// That counts nothing of the batches from this position on.
+    pub progress_below: u32,
     /// It has refused its last share.
     pub has_refused: bool,
     pub sending: bool,

@@ -4,17 +4,23 @@ use std::collections::BTreeSet;
 
 use super::Crew;
 use crate::HostId;
+use crate::control::record::Record;
 
 impl Crew {
-    /// In order, the members and the other holders.
-    pub fn hosts_to_ask(&self) -> Vec<HostId> {
-        let members = self.members.iter().map(|member| member.host);
-        Vec::from_iter(BTreeSet::from_iter(members.chain(self.hosts_with_copies())))
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.members.iter().map(|member| member.host)
     }
 
-    /// One that has been relieved of its flows may not have heard of that.
-    pub fn may_serve_reads(&self, host: HostId) -> bool {
-        (self.member(host)).is_some_and(|it| it.receives > 0 || it.moved > 0)
-            || self.hosts_with_copies().any(|it| it == host)
+    /// **Every host that has or has had flows,** since one that has been told to give them up may not have heard.
+    /// Under a lease that deletes, a change only moves a host from one part of this list to another.
+    pub fn servers(&self, record: &Record) -> BTreeSet<HostId> {
+        let receivers = (self.members.iter()).filter(|it| it.receives > 0 || it.moved > 0);
+        let mut hosts = BTreeSet::from_iter(receivers.map(|it| it.host));
+        hosts.extend(self.hosts_with_copies());
+        hosts.extend(record.former_holders.iter().flatten());
+        if let Some(holdings) = &record.holdings {
+            hosts.extend(&holdings.relieved);
+        }
+        hosts
     }
 }

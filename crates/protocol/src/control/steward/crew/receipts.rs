@@ -278,7 +278,7 @@ impl Crew {
             (member.saved, member.content) = (finish.flows, Some(finish.content));
             (member.revised, member.speaker) = (finish.revised, Speaker::Receipt);
             let (flows, bytes) = (finish.flows.into(), finish.bytes);
-            member.progress = Saved { flows, bytes };
+            (member.progress, member.progress_below) = (Saved { flows, bytes }, member.shared);
         });
         self.compare_again();
     }
