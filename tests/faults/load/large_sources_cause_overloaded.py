@@ -22,11 +22,7 @@ from rig import MIB, Cluster, finish
 def submit():
     url = "/v1/coflows/" + c.call(2, "POST", "/v1/ids")[1]["id"]
     flows = [{"from": 0, "to": 1, "extents": extents}]
-    answer = c.call(2, "PUT", url, {"flows": flows})[1]
-    # A call whose sum is not ready has been admitted, and says so.
-    if answer.get("unbound"):
-        answer = c.call(2, "GET", url)[1]
-    return answer.get("code", "failed" if answer.get("failure") else "admitted")
+    return c.call(2, "PUT", url, {"flows": flows})[1].get("code", "admitted")
 
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
