@@ -24,3 +24,22 @@ A table that was found so has lost its checksum. Each piece still has its own, a
 **A test that was wrong.** The old one wiped the first 512 bytes of a frame with three flows of 100 bytes, and wanted two served. All their bytes and the table were in that sector. Its replacement wants exactly the flows whose bytes were not wiped, in four layouts.
 
 **Cost.** A start tries up to two million positions after a torn header. About 200 lines.
+
+## Backwards
+
+That rule lost whole flows: a column of small integers fits as a second table, and the first of two frames with no header never ends at the next. It was replaced.
+
+| Option | Why not |
+|---|---|
+| Keep the sound pieces of every table that fits | A flow's bytes could then bring a spare of another tenant's flow, behind one wiped header |
+| Go forwards, from each table's end | One frame with no table hides those after it, and an imitation comes before the true table |
+| **Go backwards, and pass over each table's data** | Chosen. A tenant's bytes always lie before their frame's table, so the true one is met first. It reads little more than the tables, and needs no guessed headers in low segments |
+
+A table counts if its lengths lead back to any block, and a piece's checksum confirms it. A table of empty pieces needs the list of IDs that follows it, which no tear leaves. One whose pieces are all gone still shields its data.
+An imitation is now taken only if its own frame's table is lost too. Before, it also had to end at the next header.
+
+**Wrong guess.** We first took a table to end with its entries. About one list of IDs in 500 decodes as a table too, and that one then shielded the true one. One run in ten of the script showed it.
+
+**A test that changed.** `a_flows_bytes_pass_for_no_frame_behind_a_lost_header_if_the_number_can_be_guessed` wanted nothing found. It now wants exactly the true flow where that is whole, and still no imitation.
+
+**Cost.** A start holds the bytes between two sound headers in memory, which is at most one segment.

@@ -1,7 +1,6 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
 use std::any::Any;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::manifest::Source;
@@ -204,8 +203,6 @@ pub struct Boot {
     pub seed: u64,
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
     pub flows: Vec<StoredFlow>,
-    /// The IDs that were stored with pieces. Those can reach the disk before any record, or outlast them all.
-    pub names: BTreeMap<Ticket, CoflowId>,
     /// Every host starts now, for the first time, so no keeper has anything to recall. Only a
     /// simulator can know that.
     pub founding: bool,

@@ -37,11 +37,13 @@ pub enum Error {
          the list, or if it is this host's, start once on it alone"
     )]
     OtherKey(String),
+    #[error("{0} is no host's data directory, or its disk is not mounted")]
+    NoStore(String),
     #[error("cannot read {0}: it has a sound table that this version cannot decode")]
     Undecodable(String),
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
-    /// Never tried again, whatever the cause: Linux reports lost writes to one sync only, so a
+    /// Never tried again to acknowledge a write, whatever the cause: Linux reports lost writes to one sync only, so a
     /// second would succeed without them.
     #[error("cannot sync {file}: {cause}")]
     Sync { file: String, cause: io::Error },

@@ -237,6 +237,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.disk.is_direct()
     }
 
+    fn keeps_holes(&self) -> bool {
+        self.disk.keeps_holes()
+    }
+
     fn writes_by_copying(&self) -> bool {
         self.disk.writes_by_copying()
     }

@@ -43,9 +43,8 @@ impl Rescue {
         let disk = |path: &Path| Box::new(ReadOnly(path.into())) as Box<dyn Disk>;
         let disks = Vec::from_iter(directories.iter().map(|it| disk(it.as_ref())));
         let found = inspect(&disks)?;
-        let mut names = found.recovered.names.clone();
         let recorded = (found.recovered.records.iter()).filter_map(|it| Name::read(&it.0, &it.1));
-        names.extend(recorded.map(|it| (it.ticket, it.id)));
+        let names = recorded.map(|it| (it.ticket, it.id)).collect();
         Ok(Self {
             disks,
             found,

@@ -294,18 +294,18 @@ impl Cluster {
         {
             config.first = Some(first.clone());
         }
-        let boot = Boot {
+        let mut boot = Boot {
             now: self.now,
             unix_nanos: self.wall(host),
             seed: self.rng.u64(..),
             records: disk.records.into_iter().collect(),
             flows: disk.flows.into_values().collect(),
-            names: disk.names,
             founding: false,
             missing_disk: self.missing_disk.clone(),
             moved_journal: self.moved_journal.clone(),
             is_copy: self.copies.contains(&host),
         };
+        boot.add_names(&disk.names);
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);
         self.drain(host);

@@ -91,6 +91,14 @@ impl Segment {
             .collect()
     }
 
+    /// Where the file system [keeps holes](crate::disk::Disk::keeps_holes), only a compaction is sure to free them.
+    fn count_held(&mut self, keeps_holes: bool) {
+        self.held_bytes = match keeps_holes {
+            true => self.held.last().map_or(0, |last| last.end.into()),
+            false => self.held.iter().map(|range| range.len() as u64).sum(),
+        };
+    }
+
     /// The most that a compaction writes for it.
     fn compacted_bytes(&self) -> u64 {
         self.needed_bytes() + 2 * BLOCK as u64
@@ -289,6 +297,10 @@ impl Space {
         self.salts.extend(layout.salt().map(|salt| (id, salt)));
     }
 
+    pub fn layout(&self, id: SegmentId) -> Layout {
+        (self.salts.get(&id)).map_or(Layout::Fresh, |&salt| Layout::Reused { salt })
+    }
+
     /// Closes a segment whose file was found, and takes the file system's word for its space.
     pub fn adopt(&mut self, id: SegmentId, volume: VolumeId, file: &Listed) {
         let fit = |at: u64| at.min(u32::MAX.into()) as u32;
@@ -300,7 +312,7 @@ impl Space {
             (segment.volume, segment.kept_from) = (Some(volume), file.kept_from);
             (segment.is_opaque, segment.is_adopted) = (is_opaque, true);
             segment.held = ranges.filter(|range| !range.is_empty()).collect();
-            segment.held_bytes = segment.held.iter().map(|range| range.len() as u64).sum();
+            segment.count_held(file.keeps_holes);
         });
         self.set_padding(id, self.segments[&id].waste());
         self.close(id);
@@ -454,7 +466,7 @@ impl Space {
                     (Some(volume), holes) if !holes.is_empty() => {
                         reclaims.push((volume, Reclaim::Punch(id, holes)));
                     }
-                    _ => self.punched(id, &[]),
+                    _ => self.review(id),
                 }
             }
             // That brings the next look at once.
@@ -467,18 +479,18 @@ impl Space {
     }
 
     /// Counts as free those of a segment's holes that could be punched.
-    pub fn punched(&mut self, id: SegmentId, holes: &[Range<u32>]) {
-        if !self.knows(id) {
-            return;
+    pub fn punched(&mut self, id: SegmentId, holes: &[Range<u32>], keeps_holes: bool) {
+        if self.knows(id) {
+            self.edit(id, |segment| {
+                (holes.iter()).for_each(|hole| segment.held.remove(hole.clone()));
+                segment.count_held(keeps_holes);
+            });
+            self.review(id);
         }
-        self.edit(id, |segment| {
-            for hole in holes {
-                // Two looks may have listed the same hole.
-                let free: usize = segment.held.gaps(hole).map(|gap| gap.len()).sum();
-                segment.held_bytes -= (hole.len() - free) as u64;
-                segment.held.remove(hole.clone());
-            }
-        });
+    }
+
+    /// All that punches can free of it is free.
+    fn review(&mut self, id: SegmentId) {
         self.settle_moves(id);
         self.add_padding(id, 0);
         self.offer(id);

@@ -90,6 +90,7 @@ struct Attached {
     mount: Option<Mount>,
     direct: bool,
     in_memory: bool,
+    keeps_holes: bool,
 }
 
 impl Directory {
@@ -167,6 +168,7 @@ impl Directory {
             address: Arc::new(Address { path, identity }),
             direct: self.wants_direct,
             in_memory: kind == Ok(TMPFS),
+            keeps_holes: kind == Ok(libc::BTRFS_SUPER_MAGIC as u32),
         };
         let files = attached.list().to("list", &name)?;
         files.iter().try_for_each(|file| self.check_marker(file))?;
@@ -269,8 +271,8 @@ fn devices(path: &Path) -> Vec<u64> {
     Vec::from_iter(points.filter_map(|point| Some(point.metadata().ok()?.dev())))
 }
 
-/// Creates a directory and its missing parents so that they outlast a power cut.
-fn create_durably(path: &Path) -> io::Result<()> {
+/// Creates a directory and its missing parents so that they outlast a power cut. Only this user may open them.
+pub fn create_durably(path: &Path) -> io::Result<()> {
     let missing = path
         .ancestors()
         .take_while(|ancestor| !ancestor.exists())
@@ -391,6 +393,10 @@ impl Disk for Directory {
 
     fn is_memory(&self) -> bool {
         self.attached().is_ok_and(|attached| attached.in_memory)
+    }
+
+    fn keeps_holes(&self) -> bool {
+        self.attached().is_ok_and(|attached| attached.keeps_holes)
     }
 
     fn writes_by_copying(&self) -> bool {

@@ -360,6 +360,10 @@ impl Disk for Watched<dyn Disk> {
         self.inner().is_memory()
     }
 
+    fn keeps_holes(&self) -> bool {
+        self.inner().keeps_holes()
+    }
+
     fn writes_by_copying(&self) -> bool {
         self.inner().writes_by_copying()
     }

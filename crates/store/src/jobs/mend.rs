@@ -172,7 +172,7 @@ fn take_up(
     let surveys = std::slice::from_ref(survey);
     let mut plan = plan(surveys, &unused, Purpose::Mend(&running), &storage.options)?;
     let spares = news.keep(&mut ledger, |id| misses || files.contains_key(&id));
-    let names = news.name(&mut ledger, &spares);
+    let names = news.name(&mut ledger, spares.iter().map(|it| it.key.ticket));
     for (&id, file) in files {
         news.note_end(&mut ledger, id, file);
         if !ledger.catalog.began(id) {

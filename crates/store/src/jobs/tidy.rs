@@ -73,9 +73,13 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
             Reclaim::Reuse(id, length) => make_blank(storage, volume, *id, *length),
             Reclaim::RemoveBlank(former) => _ = disk.remove(&blank::name(*former)),
             Reclaim::Punch(id, holes) => {
-                let punched = punch(disk, &storage.pool, *id, holes);
+                let layout = storage.ledger.lock().catalog.space.layout(*id);
+                let punched = punch(disk, &storage.pool, (*id, layout), holes);
                 let mut ledger = storage.ledger.lock();
-                ledger.catalog.space.punched(*id, &punched);
+                ledger
+                    .catalog
+                    .space
+                    .punched(*id, &punched, disk.keeps_holes());
                 drop(storage.settle(ledger));
             }
         }

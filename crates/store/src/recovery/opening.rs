@@ -44,8 +44,10 @@ pub fn list(
         };
         let file = disk.open(name, Access::Read).to("open", name)?;
         // It will be reported as durable, and a crash or an operator's copy may have left it
-        // unsynced. A disk that cannot be written has no more to sync.
-        unless_unwritable(survey, file.sync().to("sync", name))?;
+        // unsynced. A disk that cannot be written has no more to sync. One sync may only report a write that failed
+        // long ago, and after one that works, only what the disk has is read.
+        let synced = file.sync().or_else(|_| file.sync());
+        unless_unwritable(survey, synced.to("sync", name))?;
         let size = file.size().to("measure", name)?;
         let layout = match salts.get(&id) {
             Some(&salt) => Layout::Reused { salt },
@@ -55,6 +57,7 @@ pub fn list(
             layout,
             size,
             allocated: file.allocated().to("measure", name)?,
+            keeps_holes: disk.keeps_holes(),
             tail: Tail::default(),
             kept_from: holds.get(&id).copied(),
             is_opaque: all.contains(&segment::opaque_name(id)),

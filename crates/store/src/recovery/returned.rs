@@ -104,7 +104,7 @@ impl News {
         (ours.space.end(id)).max(self.ends.get(&id).copied().unwrap_or(0))
     }
 
-    pub fn add_tail(&mut self, tail: &Tail) {
+    pub fn add_names(&mut self, tail: &Tail) {
         for &(ticket, id) in &tail.names {
             let is_admitted = false;
             self.names.entry(ticket).or_insert(Name {
@@ -113,6 +113,10 @@ impl News {
                 is_admitted,
             });
         }
+    }
+
+    pub fn add_tail(&mut self, tail: &Tail) {
+        self.add_names(tail);
         let moved = tail.moved.iter().map(|(_, frame)| frame);
         for frame in tail.frames.iter().chain(moved).chain(&tail.guessed) {
             for (_, entry, extent) in frame.pieces() {
@@ -142,9 +146,13 @@ impl News {
         spares
     }
 
-    /// The records that name these spares. Writes those that the store lacks, so that no start finds them without.
-    pub fn name(&self, ledger: &mut Ledger, spares: &[StoredFlow]) -> Vec<Record<Vec<u8>>> {
-        let tickets = BTreeSet::from_iter(spares.iter().map(|it| it.key.ticket));
+    /// The records that name these tickets' flows. Writes those that the store lacks, so that no start finds them without.
+    pub fn name(
+        &self,
+        ledger: &mut Ledger,
+        tickets: impl Iterator<Item = Ticket>,
+    ) -> Vec<Record<Vec<u8>>> {
+        let tickets = BTreeSet::from_iter(tickets);
         let names = tickets
             .iter()
             .filter(|it| !it.is_loan())

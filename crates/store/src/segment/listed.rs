@@ -17,6 +17,8 @@ pub struct Listed {
     pub size: u64,
     pub layout: Layout,
     pub allocated: Vec<Range<u64>>,
+    /// See [`Disk::keeps_holes`].
+    pub keeps_holes: bool,
     /// The frames that the journal lacks.
     pub tail: Tail,
     /// Its bytes from here on are [never freed](segment::hold_name).

@@ -2,7 +2,8 @@
 //! without the journal.
 //!
 //! A frame with any byte in use keeps its header and its table. A run of frames with none becomes one
-//! *void* frame, which is only a header.
+//! *void* frame, which is only a header. Past a lost header nothing says where the tables are, so **what lies
+//! between it and the next is freed whole or not at all.**
 
 use std::io;
 use std::ops::Range;
@@ -16,7 +17,7 @@ use crate::index::SegmentId;
 use crate::segment;
 use crate::segment::moved;
 use crate::segment::reused::Layout;
-use crate::segment::scan::search;
+use crate::segment::scan::{LEAST_RANDOM_STREAM, search};
 
 /// A punch holds up the writes to its file, and tmpfs frees this much in a millisecond.
 const PUNCH_BYTES: u32 = 4 << 20;
@@ -26,20 +27,16 @@ const PUNCH_BYTES: u32 = 4 << 20;
 pub fn punch(
     disk: &dyn Disk,
     pool: &Pool,
-    id: SegmentId,
+    (id, layout): (SegmentId, Layout),
     unused: &[Range<u32>],
 ) -> Vec<Range<u32>> {
     let Ok(file) = disk.open(&segment::name(id), Access::Write) else {
         return Vec::new();
     };
-    let mut block = pool.take(BLOCK, false);
-    let Ok(layout) = Layout::read(&*file, &mut block) else {
-        return Vec::new();
-    };
     let mut walk = Walk {
         file: &*file,
         pool,
-        block,
+        block: pool.take(BLOCK, false),
         layout,
         id,
         at: layout.mark_bytes(),
@@ -69,14 +66,12 @@ impl Walk<'_> {
         let (mut void, mut insides) = (None::<Range<u32>>, Vec::new());
         while self.at < unused.end {
             let start = self.at;
-            let Some((header, end)) = self.read_header(start)? else {
-                // Nothing leads past this, as after a punch by 0.3.0. Only an end mark is to be spared.
+            let Some((spared_from, end)) = self.read_frame(start)? else {
+                // Nothing leads past this. Only an end mark is to be spared.
                 self.punch((start + self.layout.mark_bytes()).max(unused.start)..unused.end)?;
                 break;
             };
-            let pieces = (header.data_bytes()).saturating_sub(moved::list_bytes(&header));
-            let table = start + ((HEADER_BYTES + pieces) / BLOCK * BLOCK) as u32;
-            let inside = unused.start.max(start + BLOCK as u32)..unused.end.min(table);
+            let inside = unused.start.max(start + BLOCK as u32)..unused.end.min(spared_from);
             if unused.start <= start && end <= unused.end {
                 void.get_or_insert(start..end).end = end;
                 insides.push(inside);
@@ -112,17 +107,25 @@ impl Walk<'_> {
         holes.into_iter().try_for_each(|hole| self.punch(hole))
     }
 
-    /// With its frame's end. What lies between a lost header and the next counts as void.
-    fn read_header(&mut self, at: u32) -> io::Result<Option<(Header, u32)>> {
+    /// Where the blocks of its table start, and where it ends. All up to the next header counts as one that has lost
+    /// its own. There is none at an end mark, or where 0.3.0 may have punched the headers out.
+    fn read_frame(&mut self, at: u32) -> io::Result<Option<(u32, u32)>> {
         let filled = self.file.read_at(&mut self.block[..BLOCK], at.into())?;
         let (block, id, layout) = (&self.block[..filled], self.id, self.layout);
-        let frame = layout.frame_in(id, block, at);
-        if frame.is_some() || layout.is_end(block) {
-            return Ok(frame);
+        if let Some((header, end)) = layout.frame_in(id, block, at) {
+            let pieces = (header.data_bytes()).saturating_sub(moved::list_bytes(&header));
+            return Ok(Some((
+                at + ((HEADER_BYTES + pieces) / BLOCK * BLOCK) as u32,
+                end,
+            )));
+        } else if filled < BLOCK || layout.is_end(block) || layout.stream(id) < LEAST_RANDOM_STREAM
+        {
+            return Ok(None);
         }
         let mut scanner = Scanner::new(self.file, self.pool).skipping_bad_sectors(true);
+        let size = u32::try_from(scanner.size()?).unwrap_or(u32::MAX);
         let next = search(&mut scanner, id, layout, at)?;
-        Ok(next.map(|next| (Header::void((next - at) as usize), next)))
+        Ok(Some((at, next.unwrap_or(size - size % BLOCK as u32))))
     }
 
     fn make_void(&mut self, frames: &Range<u32>) -> io::Result<()> {

@@ -1,20 +1,19 @@
 //! Reads the frames of a segment that the journal lacks.
 //!
 //! It goes from one header to the next, which [punches](crate::segment::punch) leave in place. Past one that is lost,
-//! it finds that frame by [its table](super::headless), and searches for the next. A flow's own bytes lack the random
-//! number that headers have. Where that can be guessed, the search starts past the table, and all that follows is a guess.
+//! it searches for the next, and finds the frames between by [their tables](super::headless). A flow's own bytes lack
+//! the random number that headers have. Where that can be guessed, no later header counts, and only tables do.
 
 use std::io;
 
 use tagflow_protocol::{CoflowId, Ticket};
 
-use crate::buffer::BUFFER_BYTES;
 use crate::disk::BLOCK;
 use crate::error::{Context, Error};
 use crate::frame::{self, Header, Scanner};
 use crate::index::SegmentId;
 use crate::segment;
-use crate::segment::headless::{self, Fit};
+use crate::segment::headless;
 use crate::segment::moved;
 use crate::segment::reused::Layout;
 use crate::segment::table::{Entry, Frame};
@@ -89,16 +88,6 @@ pub fn search(
     if layout.stream(id) < LEAST_RANDOM_STREAM {
         return Ok(None);
     }
-    next_header(scanner, id, layout, lost)
-}
-
-/// The same, or what imitates one.
-fn next_header(
-    scanner: &mut Scanner,
-    id: SegmentId,
-    layout: Layout,
-    lost: u32,
-) -> io::Result<Option<u32>> {
     let size = u32::try_from(scanner.size()?).unwrap_or(u32::MAX);
     for at in (lost..size).step_by(BLOCK).skip(1) {
         let block = scanner.bytes(at.into(), BLOCK)?;
@@ -118,7 +107,6 @@ fn read_frames(
     let name = segment::name(id);
     let (size, mut tail) = (scanner.size().to("measure", &name)?, Tail::default());
     start = start.max(layout.mark_bytes());
-    let mut is_guess = false;
     while u64::from(start) < size {
         let block = scanner.bytes(start.into(), BLOCK).to("read", &name)?;
         if layout.is_end(block) {
@@ -127,7 +115,6 @@ fn read_frames(
         }
         let Some((header, end)) = layout.frame_in(id, block, start) else {
             tail.unknown_from.get_or_insert(start);
-            is_guess = layout.stream(id) < LEAST_RANDOM_STREAM;
             match tail
                 .pass_lost_header(scanner, id, layout, start)
                 .to("read", &name)?
@@ -140,12 +127,7 @@ fn read_frames(
         if !header.is_void() {
             let bytes = scanner.bytes(start.into(), header.frame_bytes());
             let (bytes, frame) = (bytes.to("read", &name)?, blank_frame(id, start, end));
-            if is_guess {
-                let mut guess = Tail::default();
-                if guess.add(&header, bytes, frame).is_ok() {
-                    tail.add_guess(guess);
-                }
-            } else if !tail.add(&header, bytes, frame)? && u64::from(end) <= size {
+            if !tail.add(&header, bytes, frame)? && u64::from(end) <= size {
                 // One that the file's end cuts short was never synced.
                 tail.unknown_from.get_or_insert(start);
             }
@@ -167,7 +149,7 @@ fn blank_frame(segment: SegmentId, start: u32, end: u32) -> Frame {
 }
 
 impl Tail {
-    /// Takes what is left of the frame at `lost`. Returns where to go on.
+    /// Takes what is left of the frames from `lost` to the next header. Returns where that is.
     fn pass_lost_header(
         &mut self,
         scanner: &mut Scanner,
@@ -175,51 +157,34 @@ impl Tail {
         layout: Layout,
         lost: u32,
     ) -> io::Result<Option<u32>> {
-        let (next, is_guessable) = (
-            search(scanner, id, layout, lost)?,
-            layout.stream(id) < LEAST_RANDOM_STREAM,
-        );
+        let next = search(scanner, id, layout, lost)?;
         if next.is_none() && layout != Layout::Fresh {
             // Only an end mark says where its old bytes begin.
             return Ok(None);
         }
-        let length = next.map_or(BUFFER_BYTES, |next| {
-            BUFFER_BYTES.min((next - lost) as usize)
-        });
-        let bytes = scanner.bytes(lost.into(), length)?;
-        if Header::mend(bytes).is_some() {
-            // These are another segment's blocks.
-            return Ok(next);
-        }
-        let mut last_block = lost;
-        match headless::find_table(bytes) {
-            Fit::One(table) if table.is_last || is_guessable => {
-                let end = lost + table.end.next_multiple_of(BLOCK) as u32;
-                let frame = Frame {
-                    entries: table.entries,
-                    ..blank_frame(id, lost, end)
-                };
-                self.guessed
-                    .extend(sound_runs(&frame, &bytes[frame::HEADER_BYTES..]));
-                (self.end, last_block) = (end, end - BLOCK as u32);
+        let end = next.unwrap_or(u32::try_from(scanner.size()?).unwrap_or(u32::MAX));
+        let mut bytes = vec![0; ((end - lost) as usize).next_multiple_of(BLOCK)];
+        for (block, at) in bytes.chunks_mut(BLOCK).zip((lost.into()..).step_by(BLOCK)) {
+            let read = scanner.bytes(at, BLOCK)?;
+            // A hole then takes no memory.
+            if *read != block[..read.len()] {
+                block[..read.len()].copy_from_slice(read);
             }
-            Fit::None => {}
-            Fit::One(_) | Fit::Several => return Ok(next),
         }
-        match is_guessable {
-            true => next_header(scanner, id, layout, last_block),
-            false => Ok(next),
+        for table in headless::find_tables(&bytes).into_iter().rev() {
+            let (start, bytes) = (lost + table.start as u32, &bytes[table.start..]);
+            if Header::mend(bytes).is_some_and(|it| it.stream.get() != layout.stream(id)) {
+                // These are another segment's blocks.
+                continue;
+            }
+            self.end = lost + table.end.next_multiple_of(BLOCK) as u32;
+            let frame = Frame {
+                entries: table.entries,
+                ..blank_frame(id, start, self.end)
+            };
+            (self.guessed).extend(sound_runs(&frame, &bytes[frame::HEADER_BYTES..]));
         }
-    }
-
-    fn add_guess(&mut self, guess: Self) {
-        self.guessed.extend(
-            guess
-                .frames
-                .into_iter()
-                .chain(guess.moved.into_iter().map(|it| it.1)),
-        );
-        self.end = self.end.max(guess.end);
+        Ok(next)
     }
 
     /// Returns whether the frame says what it holds.

@@ -1,5 +1,6 @@
 //! Starts from a journal that is damaged, absent or behind the segments.
 
+use tagflow_protocol::control::Name;
 use tagflow_store::disk::{BLOCK, Disk};
 
 use super::memory::Image;
@@ -365,7 +366,12 @@ fn a_start_without_the_journal_keeps_each_version_and_finds_the_coflows_id() {
     [other, old, new].into_iter().for_each(|it| host.save(it));
     drop(host);
     disks[0].lose_journal();
-    assert_eq!(start(&disks).found.names, [name].into());
+    // The second start reads no frame.
+    for _ in 0..2 {
+        let records = start(&disks).found.records;
+        let names = records.iter().filter_map(|it| Name::read(&it.0, &it.1));
+        assert_eq!(Vec::from_iter(names.map(|it| (it.ticket, it.id))), [name]);
+    }
     assert_starts_with(&disks, &[other, old, new]);
 }
 

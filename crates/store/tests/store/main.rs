@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod directory;
 mod hangs;
+mod headers;
 mod histories;
 mod journals;
 #[path = "../../../../tests/layers.rs"]

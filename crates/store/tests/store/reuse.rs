@@ -114,7 +114,9 @@ fn a_flows_bytes_pass_for_no_frame_behind_a_lost_header_if_the_number_can_be_gue
         drop(host);
         disk.lose_journal();
         disk.edit("segment-00000001", |file| file[..wiped].fill(0));
-        assert_eq!(Host::on(&disk, options).found.flows, []);
+        let found = Host::on(&disk, options).found.flows;
+        let found = Vec::from_iter(found.iter().map(|it| it.key.with_copy(0)));
+        assert_eq!(found, Vec::from_iter((wiped == 48).then_some(flow.key)));
     }
 }
 

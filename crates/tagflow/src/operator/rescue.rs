@@ -1,9 +1,8 @@
 //! `tagflow rescue`: lists and copies out the flows in a host's directories, where no host serves them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -12,7 +11,7 @@ use tagflow_daemon::config::Config;
 use tagflow_measure::report::bytes;
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{FlowId, Ticket};
-use tagflow_store::{Error, Rescue, RescueError};
+use tagflow_store::{Error, Rescue, RescueError, create_durably};
 use tempfile::NamedTempFile;
 
 use crate::output::plain;
@@ -106,7 +105,7 @@ fn copy_all(rescue: &Rescue, coflows: &BTreeMap<String, Flows>, output: &Path) -
     let (mut copied, mut unfinished, mut damaged) = (0, 0, 0);
     let cannot_write = || format!("cannot write in {}", output.display());
     // They are every tenant's.
-    let create = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let create = |path: &Path| create_durably(&std::path::absolute(path)?);
     create(output).with_context(cannot_write)?;
     for (name, flows) in coflows {
         let directory = output.join(name);
@@ -136,12 +135,12 @@ fn copy_all(rescue: &Rescue, coflows: &BTreeMap<String, Flows>, output: &Path) -
                 }
             }
         }
+        File::open(&directory)
+            .and_then(|it| it.sync_all())
+            .with_context(cannot_write)?;
     }
-    // The directories may be emptied next.
-    let synced = File::open(output).and_then(|it| Ok(rustix::fs::syncfs(it)?));
-    synced.with_context(cannot_write)?;
     println!(
-        "Copied {copied} flows to {}, and left out {unfinished} unfinished ones. {UNCONFIRMED}",
+        "Copied {copied} flows to {}, and left out {unfinished} that the directories have only parts of. {UNCONFIRMED}",
         output.display()
     );
     ensure!(
@@ -151,13 +150,14 @@ fn copy_all(rescue: &Rescue, coflows: &BTreeMap<String, Flows>, output: &Path) -
     Ok(())
 }
 
-/// A file gets its name only once all its bytes have been checked.
+/// A file gets its name only once all its bytes have been checked and synced, since the store may be emptied next.
 fn copy_one(rescue: &Rescue, copy: &StoredFlow, directory: &Path) -> Result<PathBuf, RescueError> {
     let file = NamedTempFile::new_in(directory).map_err(RescueError::Output)?;
     let mut out = BufWriter::new(file.as_file());
     let digest = Digest(rescue.copy_out(copy.key, &mut out)?.0);
     out.flush().map_err(RescueError::Output)?;
     drop(out);
+    file.as_file().sync_all().map_err(RescueError::Output)?;
     let FlowId { batch, index } = copy.key.with_copy(0).flow;
     let path = directory.join(format!("{batch}-{index}.{digest}.unconfirmed"));
     (file.persist(&path)).map_err(|it| RescueError::Output(it.error))?;

@@ -160,7 +160,12 @@ fn a_rescue_fails_for_a_damaged_flow_a_later_format_or_a_missing_directory() {
     assert_eq!(files_in(&out.join(id)).len(), 2);
 
     fs::rename(data.join("format-4"), data.join("format-99")).unwrap();
-    for (directory, cause) in [(data, "version 99"), (root.path().join("absent"), "absent")] {
+    for (directory, cause) in [
+        (data, "version 99"),
+        (root.path().join("absent"), "absent"),
+        (root.path().join("host-1"), "no host's data"),
+        (out, "no host's data"),
+    ] {
         let (succeeded, said) = rescue(&directory, &[]);
         assert!(!succeeded && said.contains(cause), "{said}");
     }

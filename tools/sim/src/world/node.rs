@@ -255,7 +255,7 @@ impl World {
         if setup.has_bug(Bug::ForgetsStoredFlows) {
             flows.clear();
         }
-        let boot = Boot {
+        let mut boot = Boot {
             now: 0,
             unix_nanos: node.unix_nanos(now),
             seed: node.rng.u64(..),
@@ -263,12 +263,12 @@ impl World {
                 .map(|(key, value)| (key.clone(), value.to_vec()))
                 .collect(),
             flows,
-            names: node.disk.image.names.clone(),
             founding: !setup.meets_at_start && now == 0 && node.boots == 0,
             missing_disk: node.disk.unmounted.as_ref().map(|_| DISK.into()),
             moved_journal: None,
             is_copy: node.is_copy,
         };
+        boot.add_names(&node.disk.image.names);
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);
         let doubts = node.doubts_disk.clone();

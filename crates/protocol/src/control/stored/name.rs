@@ -1,8 +1,11 @@
 //! The record that says which coflow a ticket's flows are of. Keepers know no copy by its ticket, so a
 //! disk that brings flows must bring this too.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::Converted;
 use crate::control::disk::{self, Key};
+use crate::io::Boot;
 use crate::{CoflowId, Ticket};
 
 #[derive(Clone, Copy)]
@@ -42,5 +45,28 @@ impl Name {
             false => Key::Member(self.ticket),
         };
         (key.to_bytes(), disk::encode(&self.id))
+    }
+}
+
+impl Boot {
+    /// For a model of a disk. A store makes a record of each ID that it finds only with a flow's bytes.
+    pub fn add_names(&mut self, names: &BTreeMap<Ticket, CoflowId>) {
+        let mut nameless = BTreeSet::from_iter(self.flows.iter().map(|it| it.key.ticket));
+        for known in (self.records.iter()).filter_map(|it| Name::read(&it.0, &it.1)) {
+            nameless.remove(&known.ticket);
+        }
+        for (&ticket, &id) in names {
+            if nameless.contains(&ticket) && !ticket.is_loan() {
+                let is_admitted = false;
+                self.records.push(
+                    Name {
+                        ticket,
+                        id,
+                        is_admitted,
+                    }
+                    .record(),
+                );
+            }
+        }
     }
 }
