@@ -114,8 +114,15 @@ pub async fn watch(client: &Client, wait: bool) -> Result<HostInfo> {
             if info.unmoved_coflows.is_some() {
                 println!("Host {host} is moving its flows: {left} coflows still need it.");
             } else {
-                println!("Host {host} is draining: {left} coflows are not released.");
-                print!("{}", super::list::table(&client.list(None, SHOWN).await?));
+                match &client.list(None, SHOWN).await?[..] {
+                    [] => println!(
+                        "Host {host} is draining, and has yet to learn which coflows it has."
+                    ),
+                    listed => {
+                        println!("Host {host} is draining: {left} coflows are not released.");
+                        print!("{}", super::list::table(listed));
+                    }
+                }
             }
             name_disks_out_of_use(client).await?;
         } else if info.unmoved_coflows > Some(0) && polls == QUIET_POLLS {

@@ -1,23 +1,23 @@
 //! Whether a host may be a sender of coflows that it has no record of.
 //!
-//! A source may be its flow's last copy, and nothing on a sender's disk but its journal says so. So **a host that
-//! has lost records does not say that it may stop until it has found its roles again,** over any restart.
+//! A source may be its flow's last copy, and nothing on a sender's disk but its journal says so. No verdict waits
+//! for that record, and a disk can go back. So **a host that has run before does not say that it may stop until, in this
+//! boot, it has found its roles again.**
 
-use super::{Context, Timer};
+use super::Context;
 
 #[derive(Default)]
 pub struct Roles {
     /// It has joined the cluster in this boot, so its empty disk has lost nothing.
     pub(super) is_newcomer: bool,
-    /// The stored chain says that they are in doubt.
-    pub is_stored: bool,
     /// While they are in doubt, a number that is new for each loss. Only a search under it ends the doubt.
     doubt: Option<u32>,
 }
 
 impl Context {
     pub fn may_lack_roles(&self) -> bool {
-        self.lag.roles.doubt.is_some() || self.has_lost_roles()
+        let has_left = (self.chain.seat(self.host)).is_some_and(|it| it.has_left());
+        !has_left && (self.lag.roles.doubt.is_some() || self.has_lost_roles())
     }
 
     /// While this holds, its chain may be an old one too.
@@ -31,7 +31,7 @@ impl Context {
 
     /// The doubt that a search could end now.
     pub fn doubt_of_roles(&self) -> Option<u32> {
-        self.lag.roles.doubt.filter(|_| !self.has_lost_roles())
+        (self.lag.roles.doubt).filter(|_| self.may_lack_roles() && !self.has_lost_roles())
     }
 
     pub fn end_doubt_of_roles(&mut self, doubt: u32) {
@@ -41,6 +41,5 @@ impl Context {
     pub fn await_roles(&mut self) {
         let doubt = self.lag.roles.doubt.unwrap_or(self.link.boot());
         self.lag.roles.doubt = Some(doubt.wrapping_add(1));
-        self.hasten_timer(Timer::Roles, self.now);
     }
 }

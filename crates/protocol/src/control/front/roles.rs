@@ -1,5 +1,5 @@
-//! How a host that has [lost its records](crate::control::context::Context::may_lack_roles) finds the coflows that
-//! it sends for, once it is asked to move its flows.
+//! How a host that [may lack records](crate::control::context::Context::may_lack_roles) finds the coflows that
+//! it sends for, once it drains.
 //!
 //! In each group it asks enough keepers to include one of every quorum. It then calls the steward of each coflow that
 //! they name, which sends its share ahead of the answer. No clock has a say.
@@ -28,7 +28,7 @@ pub struct Search {
 
 impl Control {
     fn doubt_to_end(&self) -> Option<u32> {
-        self.cx.doubt_of_roles().filter(|_| self.cx.is_moving)
+        self.cx.doubt_of_roles().filter(|_| self.cx.is_draining())
     }
 
     #[inline]
@@ -48,7 +48,7 @@ impl Control {
         }
     }
 
-    /// Stores the doubt or its end, and repeats what has had no answer.
+    /// Repeats what has had no answer.
     pub(in crate::control) fn review_roles(&mut self) {
         let doubt = self.doubt_to_end();
         self.front.roles.take_if(|it| Some(it.doubt) != doubt);
@@ -60,7 +60,6 @@ impl Control {
             self.cx.set_timer(Timer::Roles, again);
             self.advance_search();
         }
-        self.membership.store_doubt_of_roles(&mut self.cx);
     }
 
     fn ask_about_roles(&mut self, group: GroupId) {
@@ -102,7 +101,6 @@ impl Control {
                 if search.open.is_empty() && search.called.is_empty() {
                     self.cx.end_doubt_of_roles(search.doubt);
                     self.front.roles = None;
-                    self.membership.store_doubt_of_roles(&mut self.cx);
                 }
                 return;
             }
@@ -140,7 +138,8 @@ impl Control {
         if let Some(search) = self.front.roles.as_mut().filter(|it| it.doubt == doubt)
             && let Some(ticket) = search.called.remove(&id)
         {
-            if matches!(response, Response::Error(it) if it.code == Code::Unavailable) {
+            if matches!(response, Response::Error(it) if matches!(it.code, Code::Unavailable | Code::Overloaded))
+            {
                 // The timer takes it up again.
                 search.uncalled.insert(id, ticket);
             } else {

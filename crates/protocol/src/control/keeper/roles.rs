@@ -1,6 +1,6 @@
-//! Tells a host that has lost its records which coflows name it as a sender.
+//! Tells a host that drains which coflows name it as a sender.
 //!
-//! That is rare, so a keeper keeps no index, and reads one group's logs for each question.
+//! That is once in a boot, so a keeper keeps no index, and reads one group's logs for each question.
 
 use super::Keeper;
 use crate::HostId;

@@ -76,9 +76,7 @@ impl Replica {
 
     /// The disk has entries up to `last`, which the snapshot replaces.
     pub fn store_snapshot(&mut self, cx: &mut Context, last: Epoch, token: Option<u64>) {
-        cx.lag.roles.is_stored = cx.may_lack_roles();
         let stored = StoredChain {
-            may_lack_roles: cx.lag.roles.is_stored.then_some(true),
             was_wiped: Some(cx.was_wiped()),
             snapshot: self.chains.pack(cx.chain()),
             acceptance: cx.lag.acceptance,

@@ -182,12 +182,6 @@ impl Membership {
         }
     }
 
-    pub fn store_doubt_of_roles(&mut self, cx: &mut Context) {
-        if cx.lag.roles.is_stored != cx.may_lack_roles() && cx.chain().epoch() > 0 {
-            self.replica.store_snapshot(cx, cx.chain().epoch(), None);
-        }
-    }
-
     pub fn put_off(&mut self, steward: HostId) {
         self.put_off.insert(steward);
     }
