@@ -320,7 +320,7 @@ fn changes(format: u8) -> chain::Entry {
 
 fn show_chain(value: &[u8]) -> String {
     let stored: StoredChain = codec::decode(value).unwrap();
-    let rest = (stored.may_lack_roles, stored.was_wiped, stored.acceptance);
+    let rest = (stored.was_wiped, stored.acceptance);
     format!("{:?} {rest:?}", membership::unpack(value).unwrap())
 }
 
@@ -331,7 +331,6 @@ fn membership(format: u8) -> Vec<Sample> {
     let stored = StoredChain {
         snapshot: Packed::new(&codec::encode(&chain.snapshot())),
         acceptance_of_format_4: None,
-        may_lack_roles: Some(true),
         was_wiped: Some(false),
         acceptance: Some(of_fields((257, 258))),
     };
