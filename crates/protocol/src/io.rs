@@ -49,6 +49,8 @@ pub enum Output {
     DiscardFlow(FlowKey),
     /// Read all of a copy from the disk, then call `handle_reread`.
     Reread(FlowKey),
+    /// Read from each disk that has flows of the ticket, then call `handle_probed` with this number.
+    Probe(Ticket, u64),
     /// Delete all of a coflow's stored bytes.
     Discard(Ticket),
     /// Check and measure a source for `parts` receivers, then call `handle_source`. If it is

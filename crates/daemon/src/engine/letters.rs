@@ -66,6 +66,7 @@ impl Node {
                     self.report_sources(now, hub, vec![(token, Err(error))]);
                 }
             }
+            Mail::Probed(probe, unread) => self.plane.handle_probed(now, probe, unread),
             Mail::Reread { key, sums } => self.plane.handle_reread(now, key, sums),
             Mail::Stop => {}
         }

@@ -1,4 +1,4 @@
-//! The threads that read saved copies again for the control plane. They exist only while there is work.
+//! The threads that read saved copies again, and probe the disks, for the control plane. They exist only while there is work.
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use tagflow_protocol::{Checksums, FlowKey, Nanos, SECOND};
+use tagflow_protocol::{Checksums, FlowKey, Nanos, SECOND, Ticket};
 use tagflow_store::{ReadError, Reader};
 
 use super::{Mail, Mailer, clock, tuning};
@@ -16,26 +16,36 @@ const THREADS: usize = 4;
 const MOST_THREADS: usize = 32;
 const WHILE: Nanos = SECOND;
 
+#[derive(Clone, Copy)]
+enum Job {
+    Reread(FlowKey),
+    Probe(Ticket, u64),
+}
+
 #[derive(Default)]
 struct Unstarted {
-    /// The control plane asks for each copy once at a time.
-    waiting: VecDeque<FlowKey>,
+    /// The control plane asks for each copy or ticket once at a time.
+    waiting: VecDeque<Job>,
     threads: usize,
     moved_at: Nanos,
 }
 
+type Queue = Arc<Mutex<Unstarted>>;
+
 #[derive(Clone)]
 pub struct Rereads {
-    queue: Arc<Mutex<Unstarted>>,
+    rereads: Queue,
+    /// These are short, and a client waits for them.
+    probes: Queue,
     pub reader: Reader,
     mailer: Mailer,
 }
 
 impl Rereads {
     pub fn new(reader: Reader, mailer: Mailer) -> Self {
-        let queue = Arc::default();
         Self {
-            queue,
+            rereads: Queue::default(),
+            probes: Queue::default(),
             reader,
             mailer,
         }
@@ -43,51 +53,71 @@ impl Rereads {
 
     /// A [`Mail::Reread`] follows.
     pub fn start(&self, key: FlowKey) {
+        self.push(&self.rereads, Job::Reread(key));
+    }
+
+    /// A [`Mail::Probed`] follows, once the disks have answered.
+    pub fn probe(&self, ticket: Ticket, number: u64) {
+        self.push(&self.probes, Job::Probe(ticket, number));
+    }
+
+    fn push(&self, queue: &Queue, job: Job) {
         let Unstarted {
             waiting,
             threads,
             moved_at,
-        } = &mut *self.queue.lock().unwrap();
-        waiting.push_back(key);
+        } = &mut *queue.lock().unwrap();
+        waiting.push_back(job);
         if *threads < THREADS || (*threads < MOST_THREADS && *moved_at + WHILE < clock::now()) {
             *moved_at = clock::now();
-            let (this, builder) = (self.clone(), thread::Builder::new().name("reread".into()));
-            *threads += usize::from(builder.spawn(move || this.serve()).is_ok());
+            let (this, queue) = (self.clone(), queue.clone());
+            let builder = thread::Builder::new().name("reread".into());
+            *threads += usize::from(builder.spawn(move || this.serve(&queue)).is_ok());
         }
-        if *threads == 0 {
-            // The copy is then set aside, and tried again later.
-            waiting.drain(..).for_each(|key| self.report(key, None));
+        if let (0, Job::Reread(key)) = (*threads, job) {
+            // The copy is then set aside, and tried again later. A probe waits for the next one's thread.
+            waiting.clear();
+            self.mailer.send(Mail::Reread { key, sums: None });
         }
     }
 
-    fn serve(&self) {
+    fn serve(&self, queue: &Queue) {
         tuning::be_prompt(false);
-        while let Some(key) = self.next() {
-            let read = loop {
-                match self.reader.reread(key) {
-                    // The only disk hangs, so no other copy could be saved.
-                    Err(ReadError::Busy(error)) if error.kind() == ErrorKind::TimedOut => {
-                        thread::sleep(Duration::from_nanos(WHILE));
-                    }
-                    read => break read,
+        while let Some(job) = next(queue) {
+            match job {
+                Job::Reread(key) => {
+                    let sums = self.reread(key);
+                    self.mailer.send(Mail::Reread { key, sums });
                 }
-            };
-            let sums = read.ok().map(|found| Checksums {
-                crc32c: found.crc32c,
-                digest: Some(found.digest),
-            });
-            self.report(key, sums);
+                Job::Probe(ticket, number) => {
+                    if let Some(unread) = self.reader.probe(ticket) {
+                        self.mailer.send(Mail::Probed((ticket, number), unread));
+                    }
+                }
+            }
         }
     }
 
-    fn next(&self) -> Option<FlowKey> {
-        let mut queue = self.queue.lock().unwrap();
-        queue.threads -= usize::from(queue.waiting.is_empty());
-        queue.moved_at = clock::now();
-        queue.waiting.pop_front()
+    fn reread(&self, key: FlowKey) -> Option<Checksums> {
+        let read = loop {
+            match self.reader.reread(key) {
+                // The only disk hangs, so no other copy could be saved.
+                Err(ReadError::Busy(error)) if error.kind() == ErrorKind::TimedOut => {
+                    thread::sleep(Duration::from_nanos(WHILE));
+                }
+                read => break read,
+            }
+        };
+        read.ok().map(|found| Checksums {
+            crc32c: found.crc32c,
+            digest: Some(found.digest),
+        })
     }
+}
 
-    fn report(&self, key: FlowKey, sums: Option<Checksums>) {
-        self.mailer.send(Mail::Reread { key, sums });
-    }
+fn next(queue: &Queue) -> Option<Job> {
+    let mut queue = queue.lock().unwrap();
+    queue.threads -= usize::from(queue.waiting.is_empty());
+    queue.moved_at = clock::now();
+    queue.waiting.pop_front()
 }

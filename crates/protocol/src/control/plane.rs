@@ -105,6 +105,13 @@ impl Plane {
         self.control(now, |control, net| control.handle_reread(net, key, sums));
     }
 
+    /// Answers `Probe`, with the copies on the disks that have failed it.
+    pub fn handle_probed(&mut self, now: Nanos, probe: (Ticket, u64), unread: Vec<FlowKey>) {
+        self.control(now, |control, net| {
+            control.handle_probed(net, probe, unread)
+        });
+    }
+
     pub fn handle_persisted(&mut self, now: Nanos, token: u64) {
         self.control(now, |control, net| control.handle_persisted(net, token));
     }

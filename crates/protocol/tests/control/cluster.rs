@@ -32,6 +32,7 @@ pub enum Input {
     Saved(Piece),
     Persisted(u64),
     Reread(FlowKey),
+    Probed(Ticket, u64),
     Freed,
     Opened(u64, Result<SourceInfo, Error>),
     Summed(u64),
@@ -49,7 +50,16 @@ pub struct Disk {
     pub flows: BTreeMap<FlowKey, StoredFlow>,
     /// Those on a second disk, which is not mounted.
     pub away: BTreeMap<FlowKey, StoredFlow>,
+    /// Those that were on a disk which has died, unknown to its host.
+    pub dead: BTreeSet<FlowKey>,
     pub names: BTreeMap<Ticket, CoflowId>,
+}
+
+impl Disk {
+    pub fn die(&mut self) {
+        self.dead
+            .extend(std::mem::take(&mut self.flows).into_keys());
+    }
 }
 
 pub struct Cluster {
@@ -110,6 +120,8 @@ pub struct Cluster {
     /// Copies that cannot be read.
     pub unreadable: BTreeSet<FlowKey>,
     pub reread_time: Nanos,
+    /// Hosts whose probes never end.
+    pub hung_disks: BTreeSet<HostId>,
     /// Hosts whose sources never open.
     pub hung: BTreeSet<HostId>,
     pub flow_bytes: u64,
@@ -203,6 +215,7 @@ impl Cluster {
             checks: 0,
             history: None,
             hung_check: None,
+            hung_disks: BTreeSet::new(),
             reread_time: SYNC,
             unreadable: BTreeSet::new(),
             hung: BTreeSet::new(),
@@ -544,6 +557,13 @@ impl Cluster {
                     .filter(|_| !self.unreadable.contains(&key));
                 self.on(to, |host, now| host.handle_reread(now, key, sums));
             }
+            Input::Probed(ticket, number) => {
+                let dead = &mut self.disks.entry(to).or_default().dead;
+                let unread = Vec::from_iter(dead.extract_if(.., |it| it.ticket == ticket));
+                self.on(to, |host, now| {
+                    host.handle_probed(now, (ticket, number), unread)
+                });
+            }
             Input::Freed => self.report_space(to),
         }
     }
@@ -705,6 +725,12 @@ impl Cluster {
             Output::Reread(key) => {
                 (self.network).schedule(self.now + self.reread_time, host, Input::Reread(key))
             }
+            Output::Probe(..) if self.hung_disks.contains(&host) => {}
+            Output::Probe(ticket, number) => (self.network).schedule(
+                self.now + MILLISECOND / 10,
+                host,
+                Input::Probed(ticket, number),
+            ),
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
                 disk.away.retain(|key, _| key.ticket != ticket);

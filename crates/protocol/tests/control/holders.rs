@@ -39,7 +39,7 @@ pub fn second(cluster: &Cluster) -> HostId {
     second
 }
 
-fn risks(cluster: &mut Cluster, id: CoflowId) -> Vec<(HostId, HolderState)> {
+pub fn risks(cluster: &mut Cluster, id: CoflowId) -> Vec<(HostId, HolderState)> {
     let at = *cluster.hosts.keys().last().unwrap();
     let risks = cluster.ok(at, id, Call::Status).risks.into_iter();
     let holders = risks.flat_map(|risk| risk.holders);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tagflow_protocol::control::Name;
 use tagflow_protocol::control::membership::{Change, Groups};
 use tagflow_protocol::io::StoredFlow;
-use tagflow_protocol::request::{Call, Response};
+use tagflow_protocol::request::{Call, Response, Verdict};
 use tagflow_protocol::reroute::{Move, Reroute};
 use tagflow_protocol::*;
 
@@ -75,6 +75,10 @@ pub enum Step {
     Destroy(Who),
     Wipe(Who),
     Flip(Who),
+    /// Nor does this: the disk with its flows dies while idle.
+    Die(Who),
+    /// It is wiped as soon as a complete coflow's status has no lot at risk.
+    Trust(Who),
     /// It restarts on the disk that it had at the start, which takes no last copy either.
     Revert(Who),
     /// A late disk brings the flows that it had at the start.
@@ -82,11 +86,12 @@ pub enum Step {
 }
 
 #[rustfmt::skip]
-pub const STEPS: [Step; 27] = [
+pub const STEPS: [Step; 31] = [
     Drain(Receiver), Undrain(Receiver), Leave(Sender), Leave(Receiver), Leave(Heir), SwitchOff(Receiver),
     Reinstall(Receiver), Add, Seal, Cancel, Step::Reroute, NewSteward, SlowReads, Cut(Receiver), Cut(Heir),
     Unmount(Receiver), Unmount(Heir), Destroy(Receiver), Destroy(Heir), Wipe(Receiver), Wipe(Heir),
     Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider), Revert(Receiver), Bring(Receiver),
+    Die(Receiver), Die(Heir), Trust(Receiver), Trust(Heir),
 ];
 
 impl Step {
@@ -99,6 +104,9 @@ impl Step {
                 Seal | Cancel => is_open,
                 Step::Reroute => start != Failed && !steps.contains(&Cancel),
                 SlowReads | Hold(_) => steps.is_empty(),
+                Die(_) => start >= TwoCopies,
+                // Only a read finds a flipped bit.
+                Trust(_) => start >= TwoCopies && !steps.iter().any(|it| matches!(it, Flip(_))),
                 // Otherwise it has given up nothing that could return.
                 Revert(who) | Bring(who) => {
                     steps.contains(&Drain(who)) || steps.contains(&Step::Reroute)
@@ -261,6 +269,14 @@ impl World {
         self.drained.contains(&host)
     }
 
+    /// If not, some time passes.
+    fn is_safe(&mut self) -> bool {
+        let is_safe = matches!(self.c.call(0, self.id, Call::Status), Response::Status(it)
+            if it.verdict == Some(Verdict::Complete) && it.risks.is_empty());
+        self.c.sleep(if is_safe { 0 } else { SECOND });
+        is_safe
+    }
+
     pub fn call(&mut self, call: Call) -> bool {
         let response = self.c.call(0, self.id, call);
         self.c.sleep(SECOND / 2);
@@ -343,7 +359,14 @@ impl World {
                 }
                 self.c.sleep(SECOND);
             }
-            Destroy(who) | Wipe(who) | Flip(who) => {
+            Trust(who) => {
+                let host = self.find(who)?;
+                (0..10).find(|_| self.is_safe())?;
+                self.drained.clear();
+                self.destroy(host);
+                self.c.replace(host)
+            }
+            Destroy(who) | Wipe(who) | Flip(who) | Die(who) => {
                 let host = self.find(who)?;
                 let flows = self.flows_on(host);
                 // A former copy stays on an unmounted disk even if it has been given up since.
@@ -365,6 +388,7 @@ impl World {
                 self.drained.clear();
                 match step {
                     Flip(_) => _ = self.c.disks.get_mut(&host)?.flows.pop_first()?,
+                    Die(_) => self.c.disks.get_mut(&host)?.die(),
                     Destroy(_) => self.destroy(host),
                     _ => {
                         self.destroy(host);

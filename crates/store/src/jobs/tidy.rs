@@ -12,6 +12,7 @@ use crate::disk::BLOCK;
 use crate::index::{SegmentId, VolumeId};
 use crate::queue::Queue;
 use crate::queue::seat::Seat;
+use crate::read::probe::follow_hang;
 use crate::segment::blank::{self, Allowance};
 use crate::segment::punch::punch;
 use crate::segment::{self, Writer};
@@ -134,6 +135,7 @@ pub fn tidy(storage: &Arc<Storage>) {
             ledger.catalog.space.forget_padding(number);
             drop(storage.settle(ledger));
             replace::probe(storage, number);
+            follow_hang(storage, number);
         }
         removal::advance(storage, number);
         busy |= !volume.watch.is_idle();

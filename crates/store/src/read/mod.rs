@@ -2,6 +2,7 @@
 
 pub mod fetch;
 pub mod neighbourhood;
+pub mod probe;
 pub mod tour;
 
 use std::io;

@@ -67,6 +67,8 @@ pub struct Volume {
     pub measuring: AtomicBool,
     /// A thread is looking whether it has been [replaced](crate::storage::replace).
     pub probing: AtomicBool,
+    /// A thread is [looking after](crate::read::probe::follow_hang) its flows, while it hangs.
+    pub hang_is_followed: AtomicBool,
     /// How many [inspections](crate::storage::replace::inspect) have been asked for and have not ended.
     pub inspections: AtomicU32,
 }
@@ -101,6 +103,7 @@ impl Volume {
             way: Way::default(),
             measuring: false.into(),
             probing: false.into(),
+            hang_is_followed: false.into(),
             inspections: 0.into(),
         };
         volume.measure();

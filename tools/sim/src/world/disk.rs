@@ -235,6 +235,18 @@ impl Disk {
         !self.reads_fail && self.unmounted.as_ref().is_none_or(|it| !it.contains(&key))
     }
 
+    /// The ticket's copies that no read would get to.
+    pub fn unreached(&self, ticket: Ticket) -> Vec<FlowKey> {
+        let flows = self
+            .image
+            .flows
+            .get(&ticket)
+            .into_iter()
+            .flat_map(|it| it.keys());
+        let keys = BTreeSet::from_iter(flows.map(|&flow| FlowKey { ticket, flow }));
+        keys.into_iter().filter(|&it| !self.reaches(it)).collect()
+    }
+
     /// Whether it may have flows that it cannot read now.
     pub fn is_in_doubt(&self) -> bool {
         self.reads_fail || self.hangs || self.unmounted.is_some()

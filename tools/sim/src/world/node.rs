@@ -32,6 +32,7 @@ const MOST_WAKES_AT_ONCE: u32 = 100_000;
 
 /// The longest that it takes to read a copy again.
 const REREAD: Nanos = 50 * MILLISECOND;
+const PROBE: Nanos = MILLISECOND;
 
 const SUMMED_BYTES_PER_NANO: u64 = 4;
 
@@ -61,6 +62,8 @@ pub enum Input {
     Damage(FlowKey),
     /// The boot with this number has read a copy again.
     Reread(u32, FlowKey),
+    /// Or has probed its disks, for this ticket and number.
+    Probed(u32, Ticket, u64),
     /// The disk has filled up, or been freed.
     Space,
     /// The disk has hung for the host timeout, or has answered.
@@ -417,7 +420,7 @@ impl World {
             Input::AcceptRestore => host.handle_restore_accepted(now),
             Input::Move(is_moving) => host.set_moving(now, is_moving),
             Input::Damage(key) => host.handle_damage(now, key),
-            Input::Reread(..) if node.disk.hangs => {
+            Input::Reread(..) | Input::Probed(..) if node.disk.hangs => {
                 return self.schedule(id, self.now + REREAD, id, Action::Input(input));
             }
             Input::Reread(boot, key) if boot == node.boots => {
@@ -428,7 +431,10 @@ impl World {
                     .filter(|_| node.disk.reaches(key));
                 host.handle_reread(now, key, sums)
             }
-            Input::Reread(..) => {}
+            Input::Probed(boot, ticket, number) if boot == node.boots => {
+                host.handle_probed(now, (ticket, number), node.disk.unreached(ticket))
+            }
+            Input::Reread(..) | Input::Probed(..) => {}
             Input::DiskHealth => {
                 host.handle_disk_fault(now, node.disk.hangs.then(|| "no write ends".into()))
             }
@@ -560,6 +566,10 @@ impl World {
                 }
                 let (at, input) = (now + node.rng.u64(..REREAD), Input::Reread(node.boots, key));
                 return self.schedule(id, at, id, Action::Input(input));
+            }
+            Output::Probe(ticket, number) => {
+                let input = Input::Probed(node.boots, ticket, number);
+                return self.schedule(id, now + PROBE, id, Action::Input(input));
             }
             Output::DiscardFlow(key) => {
                 let sound = node.disk.discard(now, key.ticket, Some(key.flow));

@@ -7,7 +7,7 @@ use crate::control::context::{Context, Flows, Timer};
 use crate::io::{Footing, Output, SourceInfo, StoredFlow};
 use crate::request::Error;
 use crate::transport::{Event, Notice, Port, Question};
-use crate::{Checksums, FlowKey};
+use crate::{Checksums, FlowKey, Ticket};
 
 impl Members {
     pub fn on_persisted(&mut self, cx: &mut Context, net: &mut Port, token: u64) -> bool {
@@ -150,6 +150,18 @@ impl Members {
     ) {
         self.with(cx, net, key.ticket, |member, cx, all, net| {
             member.on_reread(cx, all, net, key, sums)
+        });
+    }
+
+    pub fn on_probed(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        (ticket, number): (Ticket, u64),
+        unread: Vec<FlowKey>,
+    ) {
+        self.with(cx, net, ticket, |member, cx, _, _| {
+            member.on_probed(cx, number, unread)
         });
     }
 

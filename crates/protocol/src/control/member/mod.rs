@@ -219,6 +219,7 @@ impl Members {
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
         member.tend_denials(cx, &mut self.all, net);
+        member.seek_proofs(cx);
         member.sources.store_notes(cx);
         member.note_admission(cx);
         member.store_proofs(cx, &mut self.all);

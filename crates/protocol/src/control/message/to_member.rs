@@ -124,6 +124,9 @@ pub enum Order {
     /// Read every saved flow again, and report no sum until then.
     #[n(15)]
     ReadBack,
+    /// Read from each disk that has any, and then report with this number.
+    #[n(16)]
+    Probe(#[n(0)] u64),
     #[n(10)]
     Fates(#[n(0)] Box<Fates>),
 }

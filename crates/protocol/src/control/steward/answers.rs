@@ -165,7 +165,7 @@ impl Steward {
             }
             (Hold::Inventory(round), Some(crew)) => {
                 let round = round.get_or_insert_with(|| crew.take_stock(cx, &record));
-                return round.result(cx).map(Answer::Inventory);
+                return round.result(cx, crew, &record).map(Answer::Inventory);
             }
             (Hold::Progress { until }, Some(crew)) if !decided => {
                 (*until <= cx.now() || crew.has_answered(cx)).then_some(Ok(()))?

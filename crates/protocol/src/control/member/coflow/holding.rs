@@ -183,10 +183,16 @@ impl Member {
                     .inspect(|&copy| self.reread(cx, flow, copy));
             }
         }
-        self.answer_vouchings(cx);
+        self.probe_for_vouchings(cx);
     }
 
-    /// An index proves no bytes, so each departure's flows are first read back.
+    /// An index proves no bytes, so each departure's flows are first read back. That may be long ago by the answer.
+    pub(super) fn probe_for_vouchings(&mut self, cx: &mut Context) {
+        if !self.withholds_sum() && self.vouchings.values().any(|it| !it.1.is_empty()) {
+            self.probe(cx, None);
+        }
+    }
+
     pub(super) fn answer_vouchings(&mut self, cx: &mut Context) {
         let Some(term) = self.term().filter(|_| !self.withholds_sum()) else {
             return;
@@ -309,7 +315,6 @@ impl Member {
     }
 
     fn shortage(&mut self, cx: &Context) -> Shortage {
-        // A sender is asked to prove a copy only for the sake of readers.
         self.content.has_readers = true;
         self.fetch_at.get_or_insert(cx.now());
         Shortage::Passing

@@ -10,6 +10,7 @@ mod holding;
 mod judge;
 mod lease;
 mod orders;
+mod probe;
 mod proofs;
 mod readings;
 mod refused;
@@ -34,6 +35,7 @@ use self::denial::Denials;
 use self::given_up::GivenUp;
 pub use self::holding::Availability;
 use self::lease::Lease;
+use self::probe::Probe;
 pub use self::proofs::ProofPage;
 use self::proofs::Proofs;
 use self::readings::Read;
@@ -112,6 +114,11 @@ pub struct Member {
     batches: Option<Box<Batches>>,
     read: Option<Box<Read>>,
     proofs: Option<Box<Proofs>>,
+    probe: Option<Box<Probe>>,
+    /// The number of the probe that its next report answers.
+    probed: Option<u64>,
+    /// It has noticed that some of its copies are unproven.
+    seeks_proof: bool,
     terms: Option<Box<Terms>>,
     missing_terms: Option<Box<MissingTerms>>,
     /// The verdict's terms that the log has, as a share after it has told them.
@@ -184,6 +191,9 @@ impl Member {
             batches: None,
             read: None,
             proofs: None,
+            probe: None,
+            probed: None,
+            seeks_proof: false,
             terms: None,
             missing_terms: None,
             logged_terms: Sparse::default(),
@@ -335,6 +345,7 @@ impl Member {
             self.report_at = Some(cx.now());
         }
         self.forget_borrowers(cx);
+        self.report_overdue_probe(cx);
         self.seek_if_due(cx);
         self.retry_if_due(cx, all);
         self.repair_batches(cx, all, net);
@@ -369,6 +380,7 @@ impl Member {
             self.sources.deadline(),
             self.copies.deadline(),
             self.proofs_deadline(),
+            self.probe_deadline(),
             self.missing_terms.as_ref().map(|it| it.deadline()),
             self.review_deadline(),
             self.search_deadline(),

@@ -63,6 +63,7 @@ impl Member {
             .iter_mut()
             .for_each(|it| it.was_cleared = false);
         self.vouchings.clear();
+        self.seeks_proof = false;
         self.seek_again();
         (self.reported, self.upto, self.is_stranded) = (None, 0, false);
         (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);
@@ -261,6 +262,10 @@ impl Member {
             Order::ReadBack => {
                 self.reread_all(cx, |_| true);
                 (self.told_reading, self.report_at) = (Some(true), Some(cx.now()));
+            }
+            Order::Probe(question) => {
+                self.seeks_proof = false;
+                self.probe(cx, Some(question));
             }
             Order::TakeStock => self.report_stock(cx),
             Order::Poll(senders) if senders.is_empty() => net.ask(self.ticket, Question::Report),

@@ -102,9 +102,11 @@ impl Member {
         self.settle(cx, all, net);
     }
 
-    /// The saved flows that their senders should offer again, for the sake of readers.
+    /// The saved flows that their senders should offer again: to prove them, or for the sake of readers.
     fn wanted_claims(&self) -> impl Iterator<Item = FlowId> {
-        (self.unasked().chain(self.awaiting_stand_ins())).filter(|_| self.content.has_readers)
+        let awaited = self.awaiting_stand_ins();
+        self.unasked()
+            .chain(awaited.filter(|_| self.content.has_readers))
     }
 
     pub(super) fn fetch_missing(&mut self, cx: &mut Context, all: &Resources, net: &Port) {

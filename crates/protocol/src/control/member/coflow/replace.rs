@@ -138,7 +138,7 @@ impl Member {
         }
         self.refuse_if_failed(cx, all, flow);
         self.settle(cx, all, net);
-        self.answer_vouchings(cx);
+        self.probe_for_vouchings(cx);
         if cx.is_moving && self.held_sum().is_some() {
             self.report_now(cx);
         }

@@ -211,7 +211,7 @@ impl Member {
         self.settle(cx, all, net);
     }
 
-    /// The unproven flows whose senders should be asked, for the sake of readers.
+    /// The unproven flows whose senders should be asked.
     pub(super) fn unasked(&self) -> impl Iterator<Item = FlowId> {
         let unproven = self.copies.unproven().take_while(|_| self.is_complete());
         // A silent sender may return, and to ask it costs nothing.

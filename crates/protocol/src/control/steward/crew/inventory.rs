@@ -6,29 +6,43 @@ use super::Crew;
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::Record;
-use crate::request::{Inventory, Stock};
+use crate::request::{HolderState, Inventory, Stock};
 use crate::{HostId, Nanos};
 
 /// One call's round of questions.
 pub struct Stocktaking {
-    /// By the host that was asked for each lot, and the serial of that order.
-    receivers: BTreeMap<(HostId, u32), Inventory>,
+    /// By the host that was asked for each lot, and the serial of that order, with the lot's name.
+    receivers: BTreeMap<(HostId, u32), (HostId, Inventory)>,
+    since: Nanos,
     pub until: Nanos,
 }
 
 impl Stocktaking {
     pub fn on_stock(&mut self, from: HostId, serial: u32, stock: &Stock) {
-        if let Some(inventory) = self.receivers.get_mut(&(from, serial)) {
+        if let Some((_, inventory)) = self.receivers.get_mut(&(from, serial)) {
             inventory.stock = Some(stock.clone());
         }
     }
 
     /// The answers, once no more are worth waiting for.
-    pub fn result(&mut self, cx: &Context) -> Option<Vec<Inventory>> {
+    pub fn result(&mut self, cx: &Context, crew: &Crew, record: &Record) -> Option<Vec<Inventory>> {
         let settled = |it: &Inventory| it.stock.is_some() || cx.link().is_silent(it.host);
-        let over = self.until <= cx.now() || self.receivers.values().all(settled);
+        let over = self.until <= cx.now()
+            || (self.receivers.values().all(|it| settled(&it.1))
+                && crew.has_heard_all_holders(cx, record, self.since));
         let receivers = over.then(|| std::mem::take(&mut self.receivers))?;
-        Some(receivers.into_values().collect())
+        let judge = |(lot, mut it): (HostId, Inventory)| {
+            it.holders = crew.holdings_since(cx, record, lot, self.since);
+            // Its last flows may have come since its list.
+            let lacked = it.stock.as_ref().is_some_and(|it| !it.missing.is_empty());
+            for own in it.holders.iter_mut().filter(|own| own.host == it.host) {
+                if lacked && record.failure().is_none() {
+                    own.state = own.state.max(HolderState::Copying);
+                }
+            }
+            it
+        };
+        Some(receivers.into_values().map(judge).collect())
     }
 }
 
@@ -50,9 +64,14 @@ impl Crew {
                 stock: None,
                 holders,
             };
-            receivers.insert((inventory.host, serial.unwrap_or(0)), inventory);
+            receivers.insert((inventory.host, serial.unwrap_or(0)), (lot, inventory));
         }
         let until = cx.now() + cx.link().patience();
-        Stocktaking { receivers, until }
+        let since = self.poll_holders(cx, record);
+        Stocktaking {
+            receivers,
+            since,
+            until,
+        }
     }
 }

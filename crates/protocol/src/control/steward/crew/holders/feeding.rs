@@ -211,16 +211,21 @@ impl Crew {
             all.look_again(cx, name);
         }
         let holders = self.holders_of(cx, record, name);
+        let is_complete = record.verdict == Some(Verdict::Complete);
         let entry = |(holder, ticket): &(Holder, Ticket)| {
             let brief = self.holding(holder.host, *ticket).and_then(|it| it.1);
             // One that was asked while it lacked flows too may have got them since.
-            let has_all = matches!(holder.stock, Stock::All | Stock::Proved)
-                && record.verdict == Some(Verdict::Complete);
+            let stock = if holder.is_right {
+                Stock::Proved
+            } else {
+                holder.stock
+            };
+            let stock = Some(stock).filter(|&it| it >= Stock::All && is_complete);
             (
                 holder.host,
                 brief,
                 holder.answers() && !holder.is_broken,
-                has_all,
+                stock,
             )
         };
         let roster = Vec::from_iter(holders.iter().map(entry));
@@ -230,8 +235,10 @@ impl Crew {
         }
         lot.roster = roster;
         for (holder, ticket) in holders {
-            let lacks =
-                (holder.stock == Stock::Some && record.failure().is_none()) || !holder.is_whole;
+            let is_unproven = is_complete && holder.stock == Stock::All && !holder.is_reading;
+            let lacks = (holder.stock == Stock::Some && record.failure().is_none())
+                || is_unproven
+                || !holder.is_whole;
             let is_fed_by_holders = ticket != record.ticket || record.verdict.is_some();
             if lacks && is_fed_by_holders && holder.answers() && !fed.contains(&holder.host) {
                 cx.tell_member(holder.host, ticket, ToMember::AskAgain);

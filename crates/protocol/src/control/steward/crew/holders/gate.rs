@@ -5,7 +5,7 @@
 //!
 //! 1. **Each witness stays,** answers, and has a disk that works.
 //! 2. **It has read its flows from its disk for this very wish,** in its present boot and this term.
-//! 3. **It has then listed the flows in question.**
+//! 3. **It has then passed a [probe](super::probes), and listed the flows in question.**
 //! 4. **Every list answers a question that was asked just now,** and so does that of the holder that goes. So
 //!    a silent host's copy stays, and is judged when the host returns.
 //! 5. **The host hears of it at once, and from this term.** The record only says where flows are expected. A host
@@ -152,6 +152,8 @@ enum Stage {
     Lacking,
     /// Since the order with this serial.
     Reading(u32),
+    /// Since then.
+    Probing(Nanos),
     Listing,
     /// It has listed so many flows.
     Sworn(u32),
@@ -327,10 +329,14 @@ impl Crew {
         hearing.repeats += 1;
         (hearing.own, hearing.needed) = (self.ask_for_list(cx, place, brief), None);
         for Witness { question, stage } in &mut hearing.witnesses {
-            *question = self.ask_for_list(cx, question.place, question.brief);
-            *stage = Stage::Listing;
+            *stage = self.begin_probing(cx, question.place);
         }
         None
+    }
+
+    fn begin_probing(&mut self, cx: &mut Context, place: Place) -> Stage {
+        self.probe(cx, (place.host, place.ticket), cx.now());
+        Stage::Probing(cx.now())
     }
 
     /// Takes a witness as far as its answers allow.
@@ -363,6 +369,11 @@ impl Crew {
             }
             Stage::Listing => return *stage = Stage::Sworn(listed),
             Stage::Reading(serial) if holder.heard >= serial && !holder.is_reading => {
+                return *stage = self.begin_probing(cx, place);
+            }
+            Stage::Probing(since)
+                if self.is_probed((host, ticket), since) && !holder.is_reading =>
+            {
                 Stage::Listing
             }
             Stage::Lacking if has_changed || age >= 4 * cx.link().patience() => Stage::Looking,

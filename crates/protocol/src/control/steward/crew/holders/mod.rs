@@ -13,6 +13,7 @@ mod handover;
 mod lending;
 mod placement;
 mod plan;
+mod probes;
 mod review;
 mod search;
 mod siblings;
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use self::departures::Leaver;
 pub use self::gate::{Clearance, List};
 use self::gate::{Gate, Place};
+pub use self::probes::Probing;
 pub use self::review::too_few_hosts;
 use self::search::Search;
 use self::siblings::Proof;
@@ -70,10 +72,8 @@ pub struct Holders {
     /// Some source has been opened twice, so a copy's disk may have had another version.
     may_have_versions: bool,
     orders: u32,
-    /// While the verdict waits only for that: since when every holder must have reported.
-    heard_since: Option<Nanos>,
-    /// When all were last asked for a status.
-    polled_at: Nanos,
+    /// While the verdict waits only for that: since when every holder must have been probed.
+    probed_since: Option<Nanos>,
     /// What readers have had of a failed or restored coflow, once a copy has needed that.
     read: Option<BTreeMap<FlowId, Digest>>,
     /// The members that ask to go.
@@ -107,13 +107,11 @@ struct Lot {
     /// Its declared bytes, with a guess for the rest.
     work: u64,
     copies: Vec<CopyView>,
-    /// Its holders when they were last fed: each host, its last share, whether it answers, and whether it has all.
-    roster: Vec<(HostId, Option<u32>, bool, bool)>,
+    /// Its holders when they were last fed: each host, its last share, whether it answers, and what it has after the verdict.
+    roster: Vec<(HostId, Option<u32>, bool, Option<plan::Stock>)>,
     /// Holders that cannot send to another, and until when they are not asked to.
     cuts: Vec<(HostId, HostId, Nanos)>,
     setbacks: Option<Setbacks>,
-    /// When its receiver last reported.
-    heard_at: Nanos,
     /// The flows that reroutes have taken from it.
     past: Vec<Run>,
 }
@@ -159,7 +157,6 @@ struct CopyView {
     /// It has had a fault before the present one.
     has_failed: bool,
     knows_verdict: bool,
-    heard_at: Nanos,
     poll_at: Nanos,
     /// What it was last told since that share, if its host leaves.
     excuse: Option<Excuse>,
@@ -513,7 +510,6 @@ impl Crew {
                         has_refused: false,
                         has_failed: false,
                         knows_verdict: false,
-                        heard_at: 0,
                         poll_at: cx.now(),
                         excuse: None,
                         helpers: BTreeSet::new(),
@@ -607,7 +603,7 @@ impl Crew {
             if Some(report.saved) == flows && report.content.is_some() {
                 view.dismiss_helpers(cx, coflow);
             }
-            (view.report, view.heard_at) = (Some(Box::new(report)), cx.now());
+            view.report = Some(Box::new(report));
         }
         let is_fed = !view.copy.is_whole && !view.copy.is_retired();
         if let Some(fault) = fault.filter(|_| view.fault.is_none() && is_fed) {
@@ -636,17 +632,6 @@ impl Crew {
             }
             None => self.holders_mut().order(cx, host, ticket, order),
         }
-    }
-
-    pub(super) fn hear_holder(&mut self, cx: &Context, receiver: HostId) {
-        if let Some(lot) = self
-            .holders
-            .as_mut()
-            .and_then(|it| it.lots.get_mut(&receiver))
-        {
-            lot.heard_at = cx.now();
-        }
-        self.stir(receiver);
     }
 
     /// Has a lot looked at before the present event ends.

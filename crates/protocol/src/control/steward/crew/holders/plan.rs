@@ -17,6 +17,8 @@ pub struct Holder {
     /// See [`LotCopy::is_whole`](crate::control::record::holdings::LotCopy::is_whole).
     pub is_whole: bool,
     pub stock: Stock,
+    /// It has every flow with the lot's sum, and holds nothing against any. It may be reading them back.
+    pub is_right: bool,
     /// By its last report: how many flows it has, the last order that it had, and whether it is reading flows back.
     pub saved: Option<u32>,
     pub heard: u32,
@@ -35,7 +37,7 @@ pub enum Stock {
     Nothing,
     Unknown,
     Some,
-    /// It has them all, and has yet to read some for their digests.
+    /// It has them all, and has yet to read some, or to prove them.
     All,
     Proved,
 }
@@ -55,11 +57,12 @@ pub enum Condition {
 }
 
 impl Holder {
+    /// By its last report. Clients are told [more](super::standing) only after a probe.
     pub fn state(&self) -> HolderState {
         match self.condition {
             Condition::Silent | Condition::Absent | Condition::Gone => HolderState::Silent,
             Condition::Stuck => HolderState::Blocked,
-            _ if self.stock == Stock::Some || !self.is_whole => HolderState::Copying,
+            _ if !self.is_right || !self.is_whole => HolderState::Copying,
             Condition::Leaving => HolderState::Leaving,
             Condition::Sound => HolderState::Whole,
         }
@@ -173,6 +176,7 @@ fn no_plan_drops_a_holder_that_is_not_replaced() {
                 is_home: host == home,
                 is_whole: stock != Stock::Nothing && rng.bool(),
                 stock,
+                is_right: stock == Stock::Proved,
                 saved: None,
                 heard: 0,
                 is_reading: false,

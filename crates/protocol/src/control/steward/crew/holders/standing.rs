@@ -1,10 +1,13 @@
 //! How each holder of a lot stands, and what clients are told of that.
+//!
+//! Operators remove one holder on the word that another is whole. So **a holder is shown as whole only if its flows
+//! make the lot's sum, by a report that follows a [probe](super::probes) which was asked for after the call came.**
+//! [`Crew::holdings_since`] decides that for every answer.
 
 use std::collections::BTreeSet;
 
 use super::super::Crew;
 use super::CopyView;
-use super::gate::Place;
 use super::placement::Racks;
 use super::plan::{Condition, Holder, Stock};
 use crate::control::chain::Epoch;
@@ -12,7 +15,7 @@ use crate::control::context::Context;
 use crate::control::message::{Order, Upkeep};
 use crate::control::record::Record;
 use crate::control::record::sums::ContentSum;
-use crate::request::{Code, HolderState, Holding, Holdup, Risk, Verdict};
+use crate::request::{Code, Error, HolderState, Holding, Holdup, Risk, Verdict};
 use crate::{Digest, HostId, Nanos, Ticket};
 
 const MOST_RISKS: usize = 64;
@@ -64,6 +67,9 @@ impl Yardstick {
             Some(_) if self.sum.is_none() => Stock::All,
             Some(_) => Stock::Some,
         };
+        let sum_in_reading = word.as_ref().and_then(|it| it.upkeep?.sum);
+        let is_right = stock == Stock::Proved
+            || (stock == Stock::All && sum_in_reading.is_some() && sum_in_reading == self.sum);
         let tally = word.as_ref().and_then(|it| Some((it.saved, it.held?)));
         let (saved, heard) = (
             word.as_ref().map(|it| it.saved),
@@ -102,6 +108,7 @@ impl Yardstick {
             is_broken,
             is_whole,
             stock,
+            is_right,
             tally,
             condition: if is_stranger {
                 Condition::Silent
@@ -111,6 +118,7 @@ impl Yardstick {
         };
         if !holder.answers() {
             (holder.stock, holder.tally, holder.saved) = (Stock::Unknown, None, None);
+            holder.is_right = false;
         }
         holder
     }
@@ -202,25 +210,34 @@ impl Crew {
     }
 
     /// Whether every flow is on as many hosts as a verdict needs. With two copies, each of those must have
-    /// spoken shortly before the last flow was copied, or since. The others are asked.
+    /// written all its flows shortly before the last was copied, or else have been probed since.
     pub fn confirm_all_copies(&mut self, cx: &mut Context, record: &Record) -> bool {
         let has_all = self.has_all_copies(cx, record);
         let Some(holders) = self.holders.as_mut().filter(|_| record.wanted_copies() > 1) else {
             return has_all;
         };
-        let is_first = holders.heard_since.is_none();
-        let since = (holders.heard_since).unwrap_or(cx.now().saturating_sub(cx.link().patience()));
-        holders.heard_since = has_all.then_some(since);
-        let mut unheard = Vec::new();
-        for (&name, lot) in holders.lots.iter().filter(|it| has_all && it.1.flows > 0) {
-            unheard.extend((lot.heard_at < since).then_some((name, record.ticket)));
-            let views = lot.current().filter(|it| it.heard_at < since);
-            unheard.extend(views.map(|it| (it.copy.host, it.copy.ticket(record.ticket))));
+        let since = (holders.probed_since).unwrap_or(cx.now().saturating_sub(cx.link().patience()));
+        holders.probed_since = has_all.then_some(since);
+        if !has_all || (!self.is_resumed && since <= self.gathered_at) {
+            return has_all;
         }
-        for &(host, ticket) in unheard.iter().filter(|_| is_first) {
-            self.order_holder(cx, host, ticket, Order::Poll(Vec::new()));
+        let mut unprobed = self.places_of_holders(cx, record);
+        unprobed.retain(|&it| !self.is_probed(it, since));
+        for &holder in &unprobed {
+            self.probe(cx, holder, since);
         }
-        has_all && unheard.is_empty()
+        // Another host takes a copy's place, and none takes a receiver's.
+        let hangs = |&&(host, ticket): &&(HostId, Ticket)| {
+            let upkeep = self.member(host).and_then(|it| it.upkeep);
+            ticket == record.ticket && upkeep.is_some_and(|it| it.is_broken)
+        };
+        let is_overdue = since + cx.config().host_timeout <= cx.now();
+        if let Some(&(host, _)) = unprobed.iter().filter(|_| is_overdue).find(hangs) {
+            let message = format!("host {host} cannot read its disk: no read has ended");
+            let error = Error::new(Code::NoSpace, message).at(host);
+            self.note_fault(None, error);
+        }
+        unprobed.is_empty()
     }
 
     fn has_all_copies(&self, cx: &Context, record: &Record) -> bool {
@@ -314,79 +331,81 @@ impl Crew {
         self.lot(name).map_or_else(received, |lot| lot.flows)
     }
 
-    /// A lot's holders, with its home first.
+    /// A lot's holders as they last reported, with its home first. That is good enough to guide a reader.
     pub fn holdings_of(&self, cx: &Context, record: &Record, name: HostId) -> Vec<Holding> {
-        let mut holders = self.holders_of(cx, record, name);
-        holders.sort_by_key(|it| !it.0.is_home);
-        let holding = |(holder, _): (Holder, _)| Holding {
+        let mut holders = self.bare_holders_of(cx, record, name);
+        holders.sort_by_key(|it| !it.is_home);
+        let holding = |holder: Holder| Holding {
             host: holder.host,
-            state: match holder.state() {
-                // A failed coflow's holders get no more flows.
-                HolderState::Copying if holder.is_whole && record.failure().is_some() => {
-                    HolderState::Whole
-                }
-                state => state,
-            },
+            state: holder.state(),
         };
         holders.into_iter().map(holding).collect()
     }
 
-    fn heard_at(&self, place: Place) -> Nanos {
-        let receivers = || self.lot(place.lot).map_or(0, |it| it.heard_at);
-        self.view_at(place).map_or_else(receivers, |it| it.heard_at)
-    }
-
-    /// Asks every holder for a report, unless it owes one already. Returns the time from which reports count.
-    pub fn poll_holders(&mut self, cx: &mut Context, record: &Record) -> Nanos {
-        let last = std::mem::replace(&mut self.holders_mut().polled_at, cx.now());
-        for name in Vec::from_iter(self.lots(record)) {
-            for (holder, ticket) in self.holders_of(cx, record, name) {
-                if self.heard_at(holder.place(name, ticket)) >= last {
-                    self.order_holder(cx, holder.host, ticket, Order::Poll(Vec::new()));
-                }
-            }
-        }
-        cx.now()
-    }
-
-    /// The whole holders of a lot that have neither proved silent, nor spoken since then and since their last share.
-    fn unheard_holders(
+    /// What a client is told of them, if its call came then. With 0 it goes by reports of any age.
+    pub(in super::super) fn holdings_since(
         &self,
         cx: &Context,
         record: &Record,
         name: HostId,
         since: Nanos,
-    ) -> impl Iterator<Item = HostId> {
-        let is_unheard = move |(it, ticket): &(Holder, Ticket)| {
-            let is_old =
-                it.stock == Stock::Unknown || self.heard_at(it.place(name, *ticket)) < since;
-            it.is_whole && it.answers() && is_old
+    ) -> Vec<Holding> {
+        let mut holders = self.holders_of(cx, record, name);
+        holders.sort_by_key(|it| !it.0.is_home);
+        let holding = |&(holder, ticket): &(Holder, Ticket)| {
+            let state = match holder.state() {
+                _ if self.is_unheard(record, (&holder, ticket), since) => HolderState::Silent,
+                // A failed coflow's holders get no more flows, so the one that has most has all that there is.
+                HolderState::Copying if holder.is_whole && record.failure().is_some() => {
+                    let has_other = |(it, _): &(Holder, _)| {
+                        it.saved > holder.saved
+                            || (it.saved == holder.saved && it.tally != holder.tally)
+                    };
+                    match holder.saved == Some(0) || holders.iter().any(has_other) {
+                        true => HolderState::Blocked,
+                        false if holder.tally.is_none() => HolderState::Copying,
+                        false => HolderState::Whole,
+                    }
+                }
+                state => state,
+            };
+            let host = holder.host;
+            Holding { host, state }
         };
-        self.holders_of(cx, record, name)
-            .into_iter()
-            .filter(is_unheard)
-            .map(|it| it.0.host)
+        holders.iter().map(holding).collect()
+    }
+
+    /// Whether a holder may be whole, and has yet to show that or to prove silent.
+    fn is_unheard(&self, record: &Record, (it, ticket): (&Holder, Ticket), since: Nanos) -> bool {
+        let is_stale = since > 0 && !self.is_probed((it.host, ticket), since);
+        let may_have_all = it.stock >= Stock::All || record.failure().is_some();
+        let is_at_work = matches!(it.condition, Condition::Sound | Condition::Leaving);
+        it.is_whole && is_at_work && (it.stock == Stock::Unknown || (may_have_all && is_stale))
+    }
+
+    fn places_of_holders(&self, cx: &Context, record: &Record) -> Vec<(HostId, Ticket)> {
+        let holders = (self.lots(record)).flat_map(|name| self.holders_of(cx, record, name));
+        holders.map(|(it, ticket)| (it.host, ticket)).collect()
+    }
+
+    /// Has every holder probed. Returns the time from which probes count.
+    pub fn poll_holders(&mut self, cx: &mut Context, record: &Record) -> Nanos {
+        for holder in self.places_of_holders(cx, record) {
+            self.probe(cx, holder, cx.now());
+        }
+        cx.now()
     }
 
     pub fn has_heard_all_holders(&self, cx: &Context, record: &Record, since: Nanos) -> bool {
-        (self.lots(record)).all(|name| {
-            self.unheard_holders(cx, record, name, since)
-                .next()
-                .is_none()
-        })
+        let mut holders = (self.lots(record)).flat_map(|name| self.holders_of(cx, record, name));
+        !holders.any(|(it, ticket)| self.is_unheard(record, (&it, ticket), since))
     }
 
-    /// The lots of a complete coflow that are on fewer hosts or racks than it wants. Only a holder that has
-    /// spoken to this term, in its present boot and `since` then, counts.
+    /// The lots of a complete coflow that are on fewer hosts or racks than it wants.
     pub fn risks(&self, cx: &Context, record: &Record, since: Nanos) -> Vec<Risk> {
         let racks = std::cell::LazyCell::new(|| Racks::of(cx.chain()));
         let risk = |name| {
-            let mut holders = self.holdings_of(cx, record, name);
-            for host in self.unheard_holders(cx, record, name, since) {
-                for holder in holders.iter_mut().filter(|it| it.host == host) {
-                    holder.state = HolderState::Silent;
-                }
-            }
+            let holders = self.holdings_since(cx, record, name, since);
             let whole = || holders.iter().filter(|it| it.state == HolderState::Whole);
             let has_partner =
                 |a: &Holding| whole().any(|b| a != b && racks.are_apart(a.host, b.host));
