@@ -7,12 +7,11 @@ use std::os::unix::fs::MetadataExt;
 
 use super::rights::proc_path;
 
-/// Some kernels show it only to root.
+/// Some kernels show it only to root, and it then counts as off.
 const PROTECTION: &str = "/proc/sys/fs/protected_hardlinks";
 
 pub(super) fn may_be_planted(file: &File, meta: &Metadata) -> io::Result<bool> {
-    // A planted link can outlive the others, but that is too little reason to doubt the usual setting.
-    let is_protected = || fs::read(PROTECTION).map_or(meta.nlink() < 2, |it| it.starts_with(b"1"));
+    let is_protected = || fs::read(PROTECTION).is_ok_and(|it| it.starts_with(b"1"));
     if meta.mode() & 0o444 == 0o444 || is_protected() {
         return Ok(false);
     }

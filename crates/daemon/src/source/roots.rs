@@ -295,7 +295,8 @@ impl Roots {
             && may_be_planted(&file, &meta).map_err(|cause| io_fault(path, cause))?
         {
             return Err(forbidden(
-                "may be a hard link that another user has made: set fs.protected_hardlinks",
+                "may be a hard link that another user has made: let only its owner write its \
+                 directory, or set fs.protected_hardlinks where the daemon can read that",
             ));
         }
         Ok(file)

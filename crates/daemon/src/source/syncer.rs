@@ -8,19 +8,21 @@ use std::fs::File;
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tagflow_protocol::io::Footing;
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::footing::{Mounts, hash_versions};
 use super::mounts::Mount;
 use super::pinned::Pinned;
 use super::writeback::has_pending;
 use super::{Opened, Wait};
+use crate::clock;
 
 /// The pauses before a source's first look, which short stages never get, and between later ones.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const PAUSE: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Nanos = 10 * MILLISECOND;
+const PAUSE: Nanos = SECOND;
 
 /// Footings, by their sources' tokens.
 pub type Footings = Vec<(u64, Footing)>;
@@ -35,11 +37,15 @@ struct Followed {
 /// Sources that were opened together.
 struct Job {
     sources: Vec<Followed>,
-    due: Instant,
+    due: Nanos,
 }
 
 /// The thread ends when this is dropped.
-pub struct Syncer(mpsc::Sender<Job>);
+pub struct Syncer {
+    jobs: mpsc::Sender<Job>,
+    /// Those in their first pause, which the thread is not woken for.
+    fresh: VecDeque<Job>,
+}
 
 impl Syncer {
     /// `report` gets each source's footing, and gets it again once the source is synced.
@@ -47,11 +53,12 @@ impl Syncer {
         let (jobs, queue) = mpsc::channel();
         let builder = std::thread::Builder::new().name("source-syncs".into());
         builder.spawn(move || serve(&queue, report))?;
-        Ok(Self(jobs))
+        let fresh = VecDeque::new();
+        Ok(Self { jobs, fresh })
     }
 
     /// Their footings are reported together, so they must be of one file if they are several.
-    pub fn follow(&self, sources: &[(u64, Arc<Opened>)]) {
+    pub fn follow(&mut self, now: Nanos, sources: &[(u64, Arc<Opened>)]) {
         let at_risk = sources.iter().filter(|it| !it.1.at_risk.is_empty());
         let sources = Vec::from_iter(at_risk.map(|(token, source)| Followed {
             token: *token,
@@ -59,9 +66,22 @@ impl Syncer {
             mounts: None,
         }));
         if !sources.is_empty() {
-            let due = Instant::now() + FIRST_PAUSE;
-            let _ = self.0.send(Job { sources, due });
+            let due = now + FIRST_PAUSE;
+            self.fresh.push_back(Job { sources, due });
         }
+    }
+
+    /// Hands the thread the sources that have outlasted their first pause. Returns when to call again.
+    pub fn hand_over(&mut self, now: Nanos) -> Option<Nanos> {
+        while let Some(job) = self
+            .fresh
+            .pop_front_if(|job| job.due <= now || !job.is_open())
+        {
+            if job.is_open() {
+                let _ = self.jobs.send(job);
+            }
+        }
+        Some(self.fresh.front()?.due)
     }
 }
 
@@ -74,9 +94,7 @@ fn serve(queue: &Receiver<Job>, report: impl Fn(Footings)) {
             new => new.ok(),
         };
         let old = unsynced.pop_front_if(|job| job.wait().is_zero());
-        let is_open = |job: &Job| job.sources.iter().any(|it| it.source.strong_count() > 0);
-        for job in old.into_iter().chain(new).filter(is_open) {
-            std::thread::sleep(job.wait());
+        for job in old.into_iter().chain(new).filter(Job::is_open) {
             unsynced.extend(job.look(&report));
         }
     }
@@ -84,7 +102,11 @@ fn serve(queue: &Receiver<Job>, report: impl Fn(Footings)) {
 
 impl Job {
     fn wait(&self) -> Duration {
-        self.due.saturating_duration_since(Instant::now())
+        Duration::from_nanos(self.due.saturating_sub(clock::now()))
+    }
+
+    fn is_open(&self) -> bool {
+        self.sources.iter().any(|it| it.source.strong_count() > 0)
     }
 
     /// Gives the job back if some of its sources are still open, and not yet synced.
@@ -105,7 +127,7 @@ impl Job {
         if !footings.is_empty() {
             report(footings);
         }
-        self.due = Instant::now() + PAUSE;
+        self.due = clock::now() + PAUSE;
         (!self.sources.is_empty()).then_some(self)
     }
 }

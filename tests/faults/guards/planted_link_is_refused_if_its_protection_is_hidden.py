@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/security.md: a tenant with `roots` sends nothing from outside them.
 
 As guards/planted_link_is_sent_once_its_file_is_replaced.py, but the daemon cannot read `fs.protected_hardlinks`.
