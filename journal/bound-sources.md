@@ -31,9 +31,9 @@ While the log has no sum of a source, nobody has had a success, so the file is s
 - **Receivers stand in for a sender that dies after its last byte.** Nothing else waits for such a sender, so it would never be blamed, and the call would wait for ever. The steward adds up their digests instead.
 - **The steward, too, holds a source to its first sum.** A sender whose sum was taken from its receivers does not know it. A verdict or a batch's saving also compares the receivers' sums with the first.
 - **Each entry says whether its call waited.** An older release answered without sums, and restored keepers may have lost some. A source of either kind with no sum fails, and says why.
-- **A sender asks how old its call is** when its files [may have lost pages](lost-pages.md), and counts back from its question, so a delay only makes it stricter.
+- **A sender asks how old its call is** when its files [may have lost pages](lost-pages-by-inference.md), and counts back from its question, so a delay only makes it stricter.
 
-For that last, the plan was that a new steward excuses nothing. But a sender that is killed is often the steward as well, and a group's move ends a term with no fault at all. So a later steward goes by the date in the entry, [if its clock has run ever since](lost-pages.md#two-times-that-were-inferred).
+For that last, the plan was that a new steward excuses nothing. But a sender that is killed is often the steward as well, and a group's move ends a term with no fault at all. So a later steward goes by the date in the entry, [if its clock has run ever since](lost-pages-by-inference.md#two-times-that-were-inferred).
 We also thought of carrying the call's age in the front's repeat, on steady clocks alone. That fails just when the front is the host that died.
 
 ## What the tests found

@@ -1,6 +1,6 @@
 # Completing only with the bytes of the call
 
-**Replaced in 0.7.0** by a rule that dates no file: see [lost-pages.md](lost-pages.md). [What no reader can tell](#what-no-reader-can-tell) of a failed writeback still holds.
+**Replaced in 0.7.0** by a rule that dates no file: see [lost-pages-by-inference.md](lost-pages-by-inference.md). [What no reader can tell](#what-no-reader-can-tell) of a failed writeback still holds.
 
 **Kept then: every source gets a sum while its call waits. A source with no sum is sent only on proof that it is unchanged, and evidence that cannot be read is none.**
 

@@ -76,7 +76,7 @@ Three scripts are as strict as before, but laxer than the new promise. `append_h
 | 7. The dead disk | Yes | Passes |
 | 8. The stale witness | Yes | Passes: the hosts settle, and the flow reads |
 | 9. `persist` | Yes | It makes no script fail. Only the round that restarts the keepers repeats other errors |
-| 10. The writeback at 1.5 s | Yes | **It found wrong bytes,** for a late source whose sender is paused, in all six tries whose ends were read. That case is `brief_pause_sends_older_bytes_of_late_source`, [since mended](lost-pages.md#two-times-that-were-inferred). The eleven other cases pass |
+| 10. The writeback at 1.5 s | Yes | **It found wrong bytes,** for a late source whose sender is paused, in all six tries whose ends were read. That case is `brief_pause_sends_older_bytes_of_late_source`, [since mended](lost-pages-by-inference.md#two-times-that-were-inferred). The eleven other cases pass |
 | 11. Two tests of `writers.rs` | Yes | The deposed steward passes. Its rival manifest now comes at 1 s, since at 2 s the admission is chosen and `conflict` is right. At 2 s a status takes its place. **The wait for a sender is expected to fail:** after 12 s with no quorum the first answer is `unbound`. A second test shows that a repeat succeeds |
 | 12. No sleep after the verdicts | Yes | Passes |
 | 13. The swaps | Yes | Both pass. The declared sum is in `upgrade_hides_swap_from_declared_sum`, whose control completes |

@@ -1,105 +1,61 @@
-# A sender dates no file, and proves only that the kernel has lost none of it
+# A late opening needs a descriptor that was there all along
 
-**Kept: each proof gives a time after which no page can have been lost unseen, and the steward excuses any up to the call's first second. On XFS and Btrfs, a disk that has read no file and a sync through an older descriptor are such proofs.**
+**Kept: a sentinel process holds a descriptor on each disk of the roots, and outlasts the daemon. A source that is opened after its call's first second needs an unchanged path, and a sync through that descriptor with no error. No time, extent map or counter is a proof.**
 
 ## The problem
 
-[0.6.0](bytes-of-the-call.md) answered a call that its sender had missed, and later guessed from times, mounts and clocks whether the file was still the call's. Three rounds of patches left it wrong both ways.
-It sent later bytes after a store through a map, a swap above a root, or a time that was put back. And it failed 482 of 1,137 sound coflows whose sender was away for 4 s.
+[The last design](lost-pages-by-inference.md) inferred from files' times, extent maps, counters and mounts' ages that the kernel had lost nothing. Testers found eight ways past it, and the obvious fix for each missed the next.
+It also failed over a fifth of the sound coflows whose sender was away, on busy XFS and Btrfs. That page shows that a failed overwrite leaves the twin of a sound file, so only something that was there before can tell them apart.
 
-Now a call waits until the log has its sums, so nobody may have rewritten a file that has none. That leaves the kernel, which has promised nothing: a power cut or a failed writeback changes a file and moves no time.
-ext4 counts its failures. XFS does not, and Btrfs misses some. A failed write to new blocks leaves a hole or unwritten blocks, but a failed overwrite leaves just the older file.
-0.6.0 refused every file there that had been written out, which is every synced one. `await_senders` skipped that refusal, and so sent older bytes.
+## Options
 
-## Options for XFS and Btrfs
+Only the one that was chosen was built. The others were rejected by reading.
 
 | Option | Why not, or why |
 |---|---|
-| Refuse, as before | Fails most synced files at each restart of a sender |
-| A new `syncfs` | Hears nothing once another program has called it. It also wrote out the files whose proof was that they were still in memory |
-| The file is cached, and its access time shows no reader | `O_NOATIME`, readahead and read-only mounts bring older bytes back unseen, and `noatime` is common on shuffle disks |
-| The file was written in the tick of its birth | A write, a sync and an overwrite fit in one tick |
-| The kernel's log | Needs `CAP_SYSLOG`, is rate-limited across devices, and has no fixed words |
-| A descriptor on each root, in a process that outlives the daemon | Exact, but nobody could unmount the disk after stopping the daemon, and a pod has no such process |
-| `ready` counts as a late source's call | Resumes every late source, but sends older bytes where 0.6.0 refused |
-| **The disk has served no read of a file since the call** | Chosen. A page keeps its bytes after a failed writeback, so wrong ones need a read. The kernel's count outlasts the daemon |
-| **A directory that is kept open for 10 s after each opening, and a `syncfs` through it** | Chosen, for a sender that was paused, cut off or only slow. It hears every failure since, whoever else has asked |
+| Sync and sum each source before its call is admitted | Only the sender can do that. While it is away the failure goes unheard as before, so this moves A8 from the call to its answer |
+| Refuse every late opening | Each pause or restart would fail stages |
+| systemd's descriptor store | Serves only the unit. Nothing would take up a disk or see an unmount while the daemon is down, and a kill could lose an error that a sync had taken |
+| A process with plain descriptors | Every host's sentinel blocks `umount` of every disk below a root, also of a kubelet's volumes. Kept only without `CAP_SYS_ADMIN`, and only for a root's own disk |
+| **A process with descriptors on copies of the mounts** | Chosen. `open_tree` makes a copy that is in no namespace, so `umount` succeeds. The sentinel sees that and lets go |
+| A user namespace, to make copies without the right | It may copy a mount only with all below it, which would keep those in use |
 
-Only the first two of those that lost were ever built. The rest were rejected by reading.
+The daemon holds no such descriptor itself, so a paused one keeps no disk. The socket is abstract, since a path has 108 bytes and backups of a host's folder trip over sockets. Its name is random, and each side checks the other's user.
 
-The daemon samples the count each second, and notes one that has stood still beside its record of mounts. The source is summed first, and the count is compared afterwards, so no page need be asked whether it is cached.
-A hole, an empty file and an inline extent of Btrfs come back with no read, so they have no such proof. The sync writes out the whole file system, so it is tried last, and one serves all of a coflow's sources.
+## What else the rule needed
 
-The cheap proofs come first: nothing is written out, the file was 10 minutes old, or its descriptor is from the call's first second. Only if the steward cannot excuse that time is the source opened again for the costly ones.
-Without them a healthy sender that is a second behind, as in a wide batch, would fail sound files. The steward's answer also replaces the ticket as the date of a call, so the proof against power cuts no longer allows 10 minutes for another host's clock.
+- **Paths.** An unmount can expose an older file on a mount that has been sound all along. So the sentinel logs when each mount point last changed, and the path and each of its links must be older than the call. The daemon keeps the same log for prompt openings, and heeds only unmounts: a test or a task may well mount a volume and submit within a millisecond.
+- **The call's age when every host has restarted.** The old proofs then reached back to the file's birth. Now the sentinel keeps the daemon's logical clock, and the next daemon joins that era if its own clock reads the same within 0.1 s. A lone host's restart would otherwise fail all its unbound sources.
+- **Overlays.** With no proof for them, `busy_sender_fails_files_on_overlay` failed 5 of 100 stages with no fault. An overlay's `syncfs` reports none of its upper layer's failures, so the sentinel holds that layer, and judges the file there if it has the same birth, length and blocks. A container cannot see its own upper layer, and has no proof.
+- **Other file systems** are read at the opening, and the file's own descriptor is then synced, unless the read took under 0.1 s.
+
+Three traces remain, and can only refuse. A first block that stays unwritten on XFS shows a failure from before the call. Holes in a late source make the sender ask for a sync even in its first second. A change in ext4's `errors_count` counts as a failed sync, for kernels that drop pages and tell no descriptor. Linux 7.3 does tell, so that one is untested.
+
+The command binds nothing by itself. It could sum only its own host's files, whose daemon is answering it and so opens them at once. Spark, `Exchange`, Dask and the benchmarks declare `final` already.
 
 ## Sound coflows that fail
 
-Six hosts ran 40 coflows a second for 120 s, on three seeds. One host at a time was stopped, killed, paused or cut off for 4 s. Each coflow had one finished file, synced or not, late or not, with no `final`.
-Both builds had no link-time optimisation, and the three seeds shared four cores. These are the coflows whose sender was away. No other failed.
+Six hosts ran 40 coflows a second for 120 s, on three new seeds side by side, on four loaded cores, with no link-time optimisation. One host at a time was stopped, killed, paused or cut off for 4 s, and another program read every disk.
+These are the coflows whose sender was away. None of the others failed, of about 12,000 for each build.
 
-| File system | 0.6.0 | Now | Now, with a reader of every disk |
-|---|---|---|---|
-| ext4 | 56 of 267 | 0 of 265 | 0 of 275 |
-| tmpfs | 67 of 282 | 0 of 295 | 0 of 297 |
-| XFS | 167 of 298 | 0 of 291 | 53 of 283 |
-| Btrfs | 192 of 290 | 1 of 317 | 67 of 307 |
+| File system | Before | Now |
+|---|---|---|
+| ext4 | 0 of 297 | 0 of 304 |
+| tmpfs | 0 of 361 | 0 of 336 |
+| XFS | 61 of 324 | 0 of 342 |
+| Btrfs | 84 of 347 | 0 of 349 |
 
-With the last mends, three further seeds failed none of 1,275.
+## Costs
 
-The changes of the next two sections were counted on three more seeds, on three loaded cores. None failed on ext4 or tmpfs. On XFS and Btrfs, 2 of 458 failed before and 3 of 567 after, all on Btrfs. With a reader it was 143 of 471, and 172 of 620.
-
-**The refusal is not gone on a busy disk.** All 120 failures in the last column followed a stop or a kill, and none a pause or a cut. If a sender restarts while any file is read from its disk, its young files that have been written out still fail, as do empty ones (`restart_fails_written_file_on_busy_xfs`).
-[Nothing tells those](#why-the-refusal-stays) from a failed overwrite. `final` and `crc32c` avoid it, and our own clients use the first.
-
-## Two times that were inferred
-
-Each proof counts from a time that must not be later than the call. Two such times were guessed, and both guesses sent older bytes.
-
-**A late source's rename.** A sender whose threads had not stopped for 3 s was taken to have seen it, so a pause of 1.5 s hid a failure in five tries of five.
-Now each try notes when it began, and a crowded directory when it was last unchanged. The proofs count from there, with no special case. That also ended a route that needed no pause: a late link in a crowded directory, whose target can appear unseen (`linked_late_source_sends_older_bytes`). An awaited source keeps the directory for `syncfs` open, so a pause or a slow round fails no sound file.
-
-**A call's age under a later steward.** It was the difference of two logical clocks, which go back with the wall clocks once no host carries them.
-
-| Option | Why not, or why |
-|---|---|
-| A later steward excuses nothing | A takeover or a group's move would fail sound files on a busy disk |
-| A date is void once it has been read from a disk | So would the restart of one steward |
-| Keepers note when each entry came | Memory for each entry, and a paused keeper notes it late |
-| The entry names the boots of its keepers | Misses a step of all running clocks |
-| **The clock has eras** | Chosen. A boot or a jump begins one, and a host joins an older one when a peer reads the same. It costs 4 bytes in each control datagram |
-
-Only the last was built. A date from another era has no age, so after a restart of all hosts the proofs must reach back to the file's birth, however right the clocks are. A sender that had noted its file's mounts and sync is not affected.
-Carrying the era over a restart on the machine's uptime would end that refusal too, and is not built. Two inferences are left: that a writeback has ended 10 minutes after a file's last change, and that a share is on its way for no longer.
-
-## Why the refusal stays
-
-`failed_overwrite_leaves_twin_of_sound_file` makes two files on XFS, and two on Btrfs. One is written in two steps and synced. The other is synced and overwritten, and a full thin volume refuses that. Other programs take the errors, and read both back.
-On Linux 7.3 the twins agree in their bytes, size, blocks, order of times, extents' flags, holes, `cachestat`, the answers of `fsync` and `syncfs`, and Btrfs's counts. The manifests agree too.
-So a daemon that starts afterwards must do the same with both: to send the sound one is to send older bytes. Only a witness from before the failure can help.
-
-| Witness | Why not |
-|---|---|
-| A process that outlives the daemon | It blocks `umount` after a stop, which scripts rely on. A pod has none |
-| `FAN_FS_ERROR` | Needs that process too, and `CAP_SYS_ADMIN` |
-| systemd's descriptor store | Would serve the packaged unit's restarts, and lets go at a stop. A kill between a `syncfs` and the note of its error must not lose that. Not tried |
-| A file that stays dirty, to show that nobody has called `syncfs` | Roots are read-only, and it lasts half a minute |
-| Moving A8 from the call to its answer | Would delete all of this, and send those older bytes |
-
-One refusal was needless. A preallocated file that no write has reached has no older bytes, and if a sync then fills every block, it had lost no page. `power_cut_changes_unsynced_source --xfs` failed such a file.
+- An unbound source on a disk now always waits for its steward to say how old its call is. That is one round trip, which ext4 and unwritten files were spared.
+- A late opening syncs its whole file system, on ext4 too. One sync serves all files that were opened before it.
+- One failed writeback fails every late opening on that file system whose call came earlier. The sentinel dates a failure by the sync that hears it, so an old one that no source had met fails one round of late openings too.
+- Unbound sources that the old proofs would have let through now fail after a reboot, the sentinel's own death, or the upgrade, unless they were noted as synced. So do late openings on ZFS, NFS, FUSE and a container's own files, and on a volume below a root if the sentinel lacks `CAP_SYS_ADMIN`.
+- `umount` returns just before the disk is free, as it does beside any container that has the mount.
+- One more process for each host.
 
 ## Wrong guesses
 
-- **That a disk with no cold files reads nothing.** A new XFS reads its tables at the first write to each of its parts, which failed `late_source_renamed_during_restart_fails_on_xfs`. XFS counts those reads, so they are now subtracted. In a probe the difference stood still through 1,500 new files and a cold `ls -R`, and moved for one cold `cat`.
-  XFS counts a read at its start and the disk at its end, so one that is under way can hide one of a file. Two looks, 20 ms or more apart, must therefore agree. Btrfs has no such count.
-- **That a call's first second could excuse a mount too.** A call that names a sender known to be dead is admitted at once, and `reboot_unseen_behind_other_shares` cut the power just after. Thirty of its 60 coflows completed with zeros. A mount must now precede the call, unless the opening itself is from that second.
-- **That a late source which is not opened at once is absent.** One that was doubted is opened again, and may then wait for a `ready`. That call took it for absent, and answered 204 with no sum, in 2 runs of 14. Once found, a source now holds `ready` until it is bound or has failed.
-- **That one bit, "pages may be lost", would do.** It cannot say that a proof reaches back to the call, and so refuses all that the two new proofs resume.
-
-## Second reads
-
-A sum is taken only when the protocol asks. Coflows that take sums get the threads that no opening wants, four at once and the best rank first. Each of the others has a millisecond every 250 ms, so a huge source holds up no small call.
-
-## Lines
-
-The daemon's `source/` went from 6,117 lines to 6,039, tests aside. The dating took about 600 with it. The two new proofs, the sums on request and the split of `measure.rs` put most of that back.
+- **That the first second needs no signs.** `failed_writeback_is_taken_by_another` fails a late source's writeback just after its rename, and Btrfs then completed with zeros. A8 excuses that, but the old code refused it. Hence the sync for holes.
+- **That the sentinel need only sync when a source is late.** A failure that the daemon had heard by itself stayed in the sentinel's descriptor, and failed a sound file later. The daemon now has it sync at once.
+- **That ramfs could count as unknown.** Three tests of sound work failed. It has no writeback, as tmpfs has none.

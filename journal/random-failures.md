@@ -7,7 +7,7 @@ The whole suite failed about one run in two, each time elsewhere. All runs here 
 `restart_fails_preallocated_file_on_busy_xfs` once found no dirty page whose writeback it could fail. `kill_in_unanswered_call_fails_sound_file` once got `source_missing` on XFS. Neither log was kept, and neither failure came again unaided.
 
 Scripts have their own mounts, but `sync` with no argument writes out every file system of the machine, and `early_start_disowns_own_disk` called it. So does the kernel once a tenth of its memory is dirty. That explains the first. It came once more, in `brief_pause_sends_older_bytes_of_late_source`, just as idle files on two unrelated file systems were written out.
-The second needs one more step. The script locked its synced files in memory, since the machine pages out cold ones, and not its unsynced ones. Once such a file is written out it can be paged out too. The restarted sender then reads it from the disk, and [must refuse](lost-pages.md#why-the-refusal-stays) every written file there.
+The second needs one more step. The script locked its synced files in memory, since the machine pages out cold ones, and not its unsynced ones. Once such a file is written out it can be paged out too. The restarted sender then reads it from the disk, and [must refuse](lost-pages-by-inference.md#why-the-refusal-stays) every written file there.
 
 | With a thread that syncs and evicts at random, every 2 s on average | Before | With all files locked |
 |---|---|---|

@@ -12,4 +12,4 @@
 
 **Tests.** `planted_link_is_sent_once_its_file_is_replaced.py`.
 
-**Left.** A protection that is both off and hidden: `planted_link_passes_if_its_protection_is_hidden.py` is expected to fail. The package's `sysctl.conf` turns it on. The daemon could learn the setting by trying to link the source, but a success would change that file's times, and so fail its coflows.
+**Later.** A protection that is hidden now counts as off too: `planted_link_is_refused_if_its_protection_is_hidden.py`. The package's `sysctl.conf` turns it on. The daemon could learn the setting by trying to link the source, but a success would change that file's times, and so fail its coflows.

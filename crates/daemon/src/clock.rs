@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
@@ -23,9 +23,18 @@ pub fn now_with<T>(other: impl Fn() -> T) -> (Nanos, T) {
     }
 }
 
-/// The wall clock that dates files and datagrams, past any library that shifts this process's.
-pub fn kernel_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::Realtime)).unwrap_or_default()
+/// The machine's monotonic clock, which other processes share, less this one.
+static MACHINE_LEAD: LazyLock<i64> = LazyLock::new(|| {
+    let (own, machines) = now_with(|| clock_gettime(ClockId::Monotonic));
+    machines.tv_sec * SECOND as i64 + machines.tv_nsec - own as i64
+});
+
+pub fn to_machine(at: i64) -> i64 {
+    at.saturating_add(*MACHINE_LEAD)
+}
+
+pub fn from_machine(at: i64) -> i64 {
+    at.saturating_sub(*MACHINE_LEAD)
 }
 
 /// A clock for deadlines, which a pause of the process does not use up. It moves by a second at most

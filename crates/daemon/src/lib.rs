@@ -21,6 +21,7 @@ use tagflow_store::latch;
 
 pub use engine::Engine;
 pub use seal::WIRE_VERSION;
+pub use source::sentinel::run as run_sentinel;
 pub use tagflow_store::heap::Heap;
 
 /// Settings for a property test that runs the same cases every time.

@@ -107,7 +107,7 @@ async fn boot(
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<End> {
     let (path, (report, start)) = (config_path.to_owned(), oneshot::channel());
-    let work = move || drop(report.send(Engine::start_with(&path, fault_switches)));
+    let work = move || drop(report.send(Engine::start_with(&path, fault_switches, true)));
     std::thread::Builder::new()
         .name("start".into())
         .spawn(work)?;

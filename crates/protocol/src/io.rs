@@ -116,8 +116,8 @@ pub enum Writers {
 /// What is known of a source's past. The driver opens it only if that shows that the kernel has lost none of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct History {
-    /// When its share came, if its call was made while this process ran. That may have been long before.
-    pub heard_at: Option<Nanos>,
+    /// Its call was made while this process ran.
+    pub is_current: bool,
     pub footing: Option<Footing>,
     /// Set once a [doubt](SourceInfo::doubted_until) has gone unexcused. Its call's first second lasted until then at
     /// least, and the driver must prove that no page was lost later.
@@ -127,7 +127,7 @@ pub struct History {
 /// What the bytes of a source without digests rest on. It is stored, so no release may change its hashes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, minicbor::Encode, minicbor::Decode)]
 pub struct Footing {
-    /// A hash of the machine's boot and the mounts of its files. It changes when the page cache is lost.
+    /// Releases before 0.8.0 kept a hash of its files' mounts here. Nothing reads it.
     #[n(0)]
     pub mounts: u64,
     /// A hash of its files' versions, once they are all synced.
@@ -151,8 +151,6 @@ pub struct SourceInfo {
     pub disk: Option<u64>,
     /// Pages of it may have been lost unseen before then, which may be before this process began, and none since.
     pub doubted_until: Option<i64>,
-    /// After a restart, only its sum could show that it has lost no pages.
-    pub is_fragile: bool,
 }
 
 /// A file as an opening found it.

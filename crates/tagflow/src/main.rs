@@ -48,6 +48,7 @@ mod ideal;
 mod operator;
 mod replay;
 mod run_args;
+mod sentinel;
 mod sim;
 mod sim_fleet;
 mod soak;
@@ -91,6 +92,8 @@ subcommands! {
         Init => operator::init,
         /// Run one host
         Daemon => daemon,
+        /// Watch a host's source disks across its daemon's restarts
+        Sentinel => sentinel,
         /// Check this host, or survey its peers too, and say what to change
         Check => operator::check,
         /// Have a host read its configuration and host list again

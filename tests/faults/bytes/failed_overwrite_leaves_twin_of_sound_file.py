@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The premise of journal/lost-pages.md: whoever comes later cannot tell a failed overwrite from a sound file.
+"""The premise of journal/lost-pages-by-inference.md: whoever comes later cannot tell a failed overwrite from a sound file.
 
 One file is written in two steps, and synced. Its twin gets the same bytes, is synced, and is then overwritten, but a full
 thin volume refuses that. Other programs take the errors and read both files back.

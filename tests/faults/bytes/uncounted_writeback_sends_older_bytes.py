@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/sources.md: a count of failed writes that cannot be read proves nothing.
+"""docs/sources.md: no count of failed writes is a proof.
 
 The daemons see the sources' ext4 with no `warning_count`, as before Linux 5.9. A file is overwritten in place, and
 submitted while its sender is paused. Its writeback then fails. The coflow must not complete with the older bytes.

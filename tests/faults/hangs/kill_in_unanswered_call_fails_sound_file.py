@@ -128,7 +128,7 @@ STEPS = (
 
 def produce(system, is_synced):
     path = c.file(f"{system}/{new_id()}", DATA)
-    return absence.keep_cached(sync(path)) if is_synced else path
+    return sync(path) if is_synced else path
 
 
 wrong = []
@@ -138,7 +138,6 @@ with Cluster(6) as c, mounted(c):
         kinds = [(system, it) for system in SYSTEMS for it in (True, False)]
         paths = [produce(*kind) for kind in kinds]
         calls = {"/v1/coflows/" + new_id(): one_flow(path) for path in paths}
-        absence.let_disks_rest()
         with away(c, "paused", RECEIVER):
             pending = step(calls)
             with contextlib.suppress(KeyError):

@@ -25,7 +25,7 @@ KINDS = [
 
 def draft(system, is_synced, _):
     path = c.file(f"{system}/{new_id()}/draft", DATA)
-    return os.path.dirname(absence.keep_cached(sync(path)) if is_synced else path)
+    return os.path.dirname(sync(path) if is_synced else path)
 
 
 def disturb(folder):
@@ -47,7 +47,6 @@ with Site(6) as c, mounted(c):
             if kind[2]
         }
         assert {it.future.result()[0] for it in calls.values()} == {200}
-        absence.let_disks_rest()
         cut_off = absence.sender_cut_from(range(1, 6))
         with cut_off if fault == "cut off" else absence.away(c, fault):
             for kind, folder in folders.items():

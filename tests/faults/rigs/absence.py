@@ -1,7 +1,6 @@
 """Calls that name a sender which is away, made as the manual says: repeated until they are answered."""
 
 import contextlib
-import mmap
 import os
 import signal
 import threading
@@ -18,7 +17,6 @@ SYSTEMS = "ext4", "xfs", "btrfs", "tmpfs"
 # Past the first second of a call, and past the 1.5 s for which its admission waits.
 AWAY_S = 3
 CALLERS = ThreadPoolExecutor(256)
-MAP_LOCKED, LOCKED = 0x2000, []
 
 
 def persist(c, host, url, body, restarts=False, **options):
@@ -142,14 +140,6 @@ def sync(path):
     return path
 
 
-def keep_cached(path):
-    """A disk rests only while its files stay cached, and some machines page out with no want of memory."""
-    with open(path, "rb") as file:
-        flags = mmap.MAP_SHARED | MAP_LOCKED
-        LOCKED.append(mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ))
-    return path
-
-
 def keep_reading(path):
     """Makes this file's disk a busy one, until the script ends."""
     descriptor = os.open(sync(path), os.O_RDONLY)
@@ -161,8 +151,3 @@ def keep_reading(path):
             time.sleep(0.05)
 
     threading.Thread(target=read, daemon=True).start()
-
-
-def let_disks_rest():
-    """A daemon samples its disks' counts of reads each second, and notes one that two samples agree on."""
-    time.sleep(2.5)

@@ -5,7 +5,6 @@ import subprocess
 import time
 
 from rig import MIB, Cluster, finish, new_id
-from rigs import absence
 from rigs.absence import SENDER, Call, away, one_flow
 from rigs.mishaps import CONTROL, lose_writeback, xfs_device
 
@@ -15,12 +14,12 @@ OLD, NEW = os.urandom(MIB), os.urandom(MIB)
 def end_of(c, disk, fault, kind, delay):
     draft, path = c.file("disk/" + new_id(), OLD), f"{c.root}/disk/{new_id()}"
     subprocess.run(["sync", "-f", draft], check=False)
-    assert Call(c, one_flow(draft)).end(OLD) == "ok"
+    # A sender syncs an unbound source, and might do so just after the overwrite.
+    assert Call(c, one_flow(draft, final=True)).end(OLD) == "ok"
     with open(draft, "r+b") as out:
         out.write(NEW)
     body = one_flow(path, bytes=MIB, late=kind == "late") | {"await_senders": True}
     call = Call(c, body) if kind == "late" else None
-    absence.let_disks_rest()
     with away(c, fault):
         os.rename(draft, path)
         call = call or Call(c, body)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""docs/sources.md: a preallocated file of which nothing has been written out needs no idle disk.
+"""docs/sources.md: a failed writeback fails only the sources of its own disk.
 
-A sender is down while calls name two such files on XFS, and another program reads the disk. The writeback of one then
+A sender is down while calls name two preallocated files on two XFS disks, which another program reads. The writeback of one then
 fails, and its pages are evicted. That one must fail, and the other complete. It needs root, FUSE and a loop device.
 """
 
@@ -24,15 +24,20 @@ def produce(path: str) -> str:
 
 
 with Cluster(4) as c:
-    disk = xfs_device(c.dir + "/xfs", c.root + "/disk")
+    disks = {
+        it: xfs_device(f"{c.dir}/{it}", f"{c.root}/{it}") for it in ("sound", "lost")
+    }
     c.boot()
-    keep_reading(c.file("disk/other", DATA))
+    for name in disks:
+        keep_reading(c.file(name + "/other", DATA))
     with away(c, "stopped"):
-        paths = {it: produce(f"{c.root}/disk/{it}") for it in ("sound", "lost")}
+        paths = {it: produce(f"{c.root}/{it}/part") for it in disks}
         calls = {name: Call(c, one_flow(path)) for name, path in paths.items()}
         time.sleep(AWAY_S)
-        lose_writeback(disk, paths["lost"])
+        lose_writeback(disks["lost"], paths["lost"])
     ends = {name: call.end(DATA) for name, call in calls.items()}
     c.kill(SENDER)
-    subprocess.run(["umount", "--lazy", disk.point], check=True)
+    subprocess.run(
+        ["umount", "--lazy", *(it.point for it in disks.values())], check=True
+    )
 finish(ends == {"sound": "ok", "lost": "source_missing"}, f"the files end {ends}")

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/guarantees.md: a restart costs only time.
 
 A sender is down while calls name two files on XFS, with no `final` or `crc32c`. One is synced, and another program reads
-the disk meanwhile. The other is empty. Both should complete, and fail with `source_missing`, since a failed writeback could
-have left the same. journal/lost-pages.md has the options. With --control they are `final`. It needs root and a loop device.
+the disk meanwhile. The other is empty. Both must complete. With --control they are `final`.
+It needs root and a loop device.
 """
 
 import os

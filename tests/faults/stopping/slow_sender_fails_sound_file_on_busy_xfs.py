@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/sources.md: a sender that has lately opened a source on XFS or Btrfs can vouch for files that it opens late.
+"""docs/sources.md: a sender can vouch for files on XFS or Btrfs that it opens late.
 
 Another program keeps reading the disk. The sender has just sent a file from it. It is then paused during a call that names
 a synced file, or takes 3 s to open one. Each coflow must complete. It needs root and loop devices.

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rustc_hash::FxHashMap;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
+use super::losses::Tries;
 use super::quiet::{changed_ns, is_old};
-use super::sentinel::Sentinel;
 use super::visits::Visit;
 
 /// A round comes after a quarter of the time that the newest source has waited, within these.
@@ -51,10 +51,9 @@ impl Looks {
 pub(super) struct Miss {
     /// The path that was tried last, and so the one that a fault is about.
     pub path: String,
-    pub began: Nanos,
     /// That name leads nowhere, so the file can appear with no change to its directory.
     pub is_link: bool,
-    pub sentinel: Option<Arc<Sentinel>>,
+    pub tries: Tries,
 }
 
 /// A directory's inode and time.

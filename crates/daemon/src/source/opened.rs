@@ -54,9 +54,8 @@ pub struct Opened {
     pub(super) digests: Vec<Digest>,
     /// Its files that a power cut could change, empty ones too, unless it has digests.
     pub(super) at_risk: Vec<Arc<Pinned>>,
-    /// For [`SourceInfo::doubted_until`] and [`SourceInfo::is_fragile`].
+    /// For [`SourceInfo::doubted_until`].
     pub(super) doubted_until: Option<i64>,
-    pub(super) is_fragile: bool,
     /// [`SourceInfo::files`], until they are taken.
     pub files: Vec<FileState>,
     /// Set if its bytes are in the store. It then has no files.
@@ -200,7 +199,6 @@ impl Opened {
             files: Vec::new(),
             disk: self.only_disk().filter(|_| self.saved.is_none()),
             doubted_until: self.doubted_until,
-            is_fragile: self.is_fragile,
         }
     }
 }

@@ -3,28 +3,24 @@
 use std::fs::{File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSliceMut};
-use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
-use rustix::fs::makedev;
+use rustix::fs::{SeekFrom, makedev, seek};
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
+use tagflow_protocol::SECOND;
 use tagflow_protocol::io::{Assurance, FileState};
 use tagflow_protocol::request::Code;
-use tagflow_protocol::{Nanos, SECOND};
 
-use super::lost_writes::{Sign, check_first_block};
-use super::mounts::Mount;
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
 use super::visits::cached;
-use super::writeback::{Writeback, Written, take_error};
+use super::writeback::{Writeback, has_lost_first_block, take_error};
 use super::{Fault, Wait, error, unusable};
-use crate::clock;
 
 /// File system types, from `statfs(2)`.
 const XFS: u32 = 0x5846_5342;
@@ -33,6 +29,7 @@ const BTRFS: u32 = 0x9123_683e;
 const DISKS: [u32; 3] = [XFS, EXT4, BTRFS];
 const OVERLAY: u32 = 0x794c_7630;
 const TMPFS: u32 = 0x0102_1994;
+const RAMFS: u32 = 0x8584_58f6;
 /// NFS and the two of SMB. They refuse a lease whenever their server has granted none.
 const NEEDS_SERVERS_LEASE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
@@ -58,21 +55,18 @@ fn identity(meta: &Metadata) -> Identity {
 pub(super) struct Pinned {
     pub path: Box<str>,
     pub length: u64,
-    identity: Identity,
+    pub identity: Identity,
     modified_ns: u64,
-    pub changed_ns: u64,
+    changed_ns: u64,
     /// Its next change would move that time.
     was_old: bool,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Result<Guard, Unrest>,
-    is_on_local_disk: bool,
-    /// Its file system does not count every failed writeback, or the count cannot be read.
-    pub may_lack_sign: bool,
-    /// That a writeback failed before it was opened.
-    sign: Option<Sign>,
-    /// Kept for such a file, if there was room. Without, it has no guard.
-    writeback: Option<Arc<Writeback>>,
+    pub is_on_local_disk: bool,
+    is_on_xfs: bool,
+    /// Kept unless the file is in memory, if there was room. Without, it has no guard.
+    pub writeback: Option<Arc<Writeback>>,
     /// A lease is refused only for a writer.
     shows_writers: bool,
     /// It has no guard, and can have a writer that no lease shows.
@@ -80,9 +74,6 @@ pub(super) struct Pinned {
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
-    /// Its file system's, and how much of it was written out, once somebody has looked.
-    pub mount: OnceLock<Option<Mount>>,
-    written: OnceLock<Written>,
 }
 
 impl Pinned {
@@ -92,7 +83,7 @@ impl Pinned {
         let kind = kind_of(&file);
         let disk = DISKS.contains(&kind);
         let medium = match kind {
-            TMPFS => Medium::Memory,
+            TMPFS | RAMFS => Medium::Memory,
             // The first read may also write the access time, which must not fall to the engine.
             _ if (disk || kind == OVERLAY)
                 && read_cached(&file, 0, &mut [IoSliceMut::new(&mut [0])]).is_ok() =>
@@ -113,20 +104,12 @@ impl Pinned {
         };
         let (guard, meta) = found.map_err(|cause| io_fault(path, cause))?;
         let version = (identity(&meta), changed_ns(&meta));
-        let writeback = disk.then(|| Writeback::follow(&file, version)).flatten();
+        let writeback = (medium != Medium::Memory)
+            .then(|| Writeback::follow(&file, version))
+            .flatten();
         let guard = match disk && writeback.is_none() {
             true => guard.and(Err(Unrest::Unknown)),
             false => guard,
-        };
-        let counted = || Sign::counted(&file, meta.dev(), meta.created().ok());
-        let (sign, is_counted) = match kind {
-            EXT4 => counted(),
-            XFS => (Sign::unwritten(&file, meta.len()), false),
-            BTRFS => (
-                counted().0.or_else(|| Sign::holes(&file, meta.len())),
-                false,
-            ),
-            _ => (None, false),
         };
         let pinned = Self {
             path: path.into(),
@@ -141,13 +124,10 @@ impl Pinned {
             hides_writers: !is_local || matches!(guard, Err(Unrest::NoLease)),
             guard,
             is_on_local_disk: disk,
-            may_lack_sign: disk && !is_counted,
-            sign,
+            is_on_xfs: kind == XFS,
             writeback,
             shows_writers,
             cold: AtomicBool::new(false),
-            mount: OnceLock::new(),
-            written: OnceLock::new(),
         };
         Ok((file, Arc::new(pinned)))
     }
@@ -199,15 +179,9 @@ impl Pinned {
         self.identity.0
     }
 
-    pub fn born(&self) -> Option<SystemTime> {
-        self.identity.2
-    }
-
     /// What tells it from other files and other versions, also after a boot.
     pub fn version(&self) -> [u64; 4] {
-        let born = self
-            .born()
-            .and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
+        let born = (self.identity.2).and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
         let born_ns = born.unwrap_or_default().as_nanos() as u64;
         [self.identity.1, born_ns, self.length, self.modified_ns]
     }
@@ -226,66 +200,26 @@ impl Pinned {
         (self.writeback.as_ref()).map_or_else(|| file.sync_all(), |it| it.sync(file))
     }
 
-    /// Succeeds if no failed writeback can have changed what has been read of it so far.
-    pub fn check_writeback(&self, roots: &Roots) -> Result<(), Fault> {
-        let checked = match &self.writeback {
-            Some(writeback) => writeback.check(),
-            None if self.is_on_local_disk => take_error(&self.reopen(roots, Wait::AsNeeded)?),
-            None => Ok(()),
-        };
-        checked.map_err(|cause| self.unwritten(cause))
-    }
-
-    /// Whether it shows a sign of a failed writeback from before it was opened.
-    pub fn is_suspect(&self) -> bool {
-        self.sign.is_some()
-    }
-
-    /// Since when it has had a descriptor that hears of failed writebacks.
-    pub fn watched_since(&self) -> Nanos {
-        self.writeback
-            .as_ref()
-            .map_or_else(clock::now, |it| it.since)
-    }
-
-    /// How much had been written out at some time since [`Self::watched_since`].
-    pub fn written(&self, roots: &Roots) -> Result<Written, Fault> {
-        if let Some(&known) = self.written.get().filter(|_| self.writeback.is_some()) {
-            return Ok(known);
+    /// Fails on what a local disk still shows of a failed writeback, even of one before the call. It proves nothing.
+    pub fn check_traces(&self, roots: &Roots) -> Result<(), Fault> {
+        if !self.is_on_xfs && (self.writeback.is_some() || !self.is_on_local_disk) {
+            return Ok(());
         }
-        let written = Written::of(&self.reopen(roots, Wait::AsNeeded)?, self.length);
-        let _ = self.written.set(written);
-        Ok(written)
-    }
-
-    /// Succeeds if these bytes are whole in spite of that. It may write the file out.
-    pub fn clear_suspicion(&self, roots: &Roots, bytes: Range<u64>) -> Result<(), Fault> {
-        let Some(sign) = self.sign else {
-            return Ok(());
-        };
-        let refuted = sign.refute(&self.reopen(roots, Wait::AsNeeded)?, bytes);
-        refuted.map_err(|cause| self.unwritten(cause))
-    }
-
-    /// For a file that was [`Written::Reserved`], and so has no older bytes. It is written out, which reaches every
-    /// block only if it has lost no page.
-    pub fn fills_its_blocks(&self, roots: &Roots) -> Result<bool, Fault> {
         let file = self.reopen(roots, Wait::AsNeeded)?;
-        self.has_its_length(&file)?;
-        let signs = [Sign::Unwritten, Sign::Holes];
-        let is_whole = signs
-            .iter()
-            .all(|it| it.refute(&file, 0..self.length).is_ok());
-        self.check_writeback(roots).map(|()| is_whole)
+        let lost =
+            take_error(&file).and_then(|()| Ok(self.is_on_xfs && has_lost_first_block(&file)?));
+        match lost.map_err(|cause| self.unwritten(cause))? {
+            true => Err(self.unwritten(io::Error::other(
+                "its first block was never written; write it again",
+            ))),
+            false => Ok(()),
+        }
     }
 
-    /// Looks for a sign that no sound file shows.
-    pub fn check_first_block(&self, roots: &Roots) -> Result<(), Fault> {
-        let Some(Sign::Unwritten) = self.sign else {
-            return Ok(());
-        };
-        let checked = check_first_block(&self.reopen(roots, Wait::AsNeeded)?);
-        checked.map_err(|cause| self.unwritten(cause))
+    /// On a local disk. Blocks that no write has reached count too.
+    pub fn has_holes(&self, roots: &Roots) -> Result<bool, Fault> {
+        let has_one = |file| seek(file, SeekFrom::Hole(0)).is_ok_and(|at| at < self.length);
+        Ok(self.is_on_local_disk && has_one(self.reopen(roots, Wait::AsNeeded)?))
     }
 
     pub fn unwritten(&self, cause: io::Error) -> Fault {
@@ -416,14 +350,6 @@ impl Pinned {
 
 fn kind_of(file: &File) -> u32 {
     retry_on_intr(|| rustix::fs::fstatfs(file)).map_or(0, |it| it.f_type as u32)
-}
-
-/// [`Pinned::may_lack_sign`], for the files that a directory will have.
-pub(super) fn may_lack_signs(directory: &File, device: u64) -> bool {
-    match kind_of(directory) {
-        EXT4 => !Sign::counted(directory, device, None).1,
-        kind => DISKS.contains(&kind),
-    }
 }
 
 fn read_cached(file: &File, at: u64, buffers: &mut [IoSliceMut]) -> io::Result<usize> {

@@ -122,6 +122,10 @@ impl Roots {
         roots
     }
 
+    pub(super) fn real_paths(&self) -> Vec<PathBuf> {
+        Vec::from_iter(self.roots.iter().map(|it| it.real().into_owned()))
+    }
+
     /// Whether its host knows the tenant. No kind of source is sent for any other.
     pub fn is_listed(&self) -> bool {
         self.is_listed

@@ -1,4 +1,4 @@
-//! The thread that finds each open source's [`Footing`], so that no call and no flow waits for that.
+//! The thread that notes each open source's [`Footing`] once it is synced, so that no call and no flow waits for that.
 //!
 //! It syncs a file only once the producer or the kernel has written it out, which leaves the disk
 //! nothing to do but flush. A file that is sent and deleted within half a minute never reaches it.
@@ -13,8 +13,7 @@ use std::time::Duration;
 use tagflow_protocol::io::Footing;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
-use super::footing::{Mounts, hash_versions};
-use super::mounts::Mount;
+use super::footing;
 use super::pinned::Pinned;
 use super::writeback::has_pending;
 use super::{Opened, Wait};
@@ -30,8 +29,6 @@ pub type Footings = Vec<(u64, Footing)>;
 struct Followed {
     token: u64,
     source: Weak<Opened>,
-    /// From the first look on.
-    mounts: Option<u64>,
 }
 
 /// Sources that were opened together.
@@ -48,7 +45,7 @@ pub struct Syncer {
 }
 
 impl Syncer {
-    /// `report` gets each source's footing, and gets it again once the source is synced.
+    /// `report` gets each source's footing.
     pub fn start(report: impl Fn(Footings) + Send + 'static) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel();
         let builder = std::thread::Builder::new().name("source-syncs".into());
@@ -63,7 +60,6 @@ impl Syncer {
         let sources = Vec::from_iter(at_risk.map(|(token, source)| Followed {
             token: *token,
             source: Arc::downgrade(source),
-            mounts: None,
         }));
         if !sources.is_empty() {
             let due = now + FIRST_PAUSE;
@@ -116,12 +112,8 @@ impl Job {
             let Some(source) = it.source.upgrade() else {
                 return false;
             };
-            let is_first = it.mounts.is_none();
-            it.mounts = it.mounts.or_else(|| hash_mounts(&source, &mut last));
-            let synced = it.mounts.and_then(|_| sync_if_written(&source, &mut last));
-            if let Some(mounts) = it.mounts.filter(|_| is_first || synced.is_some()) {
-                footings.push((it.token, Footing { mounts, synced }));
-            }
+            let synced = sync_if_written(&source, &mut last);
+            footings.extend(synced.map(|footing| (it.token, footing)));
             synced.is_none()
         });
         if !footings.is_empty() {
@@ -144,28 +136,15 @@ impl LastFile {
     }
 }
 
-fn hash_mounts(source: &Opened, last: &mut LastFile) -> Option<u64> {
-    let mut mounts = Mounts::default();
-    for pinned in &source.at_risk {
-        if mounts.lacks(pinned) {
-            if pinned.mount.get().is_none() {
-                let _ = pinned.mount.set(Mount::of(last.open(source, pinned)?));
-            }
-            mounts.add(pinned, *pinned.mount.get()?);
-        }
-    }
-    Some(mounts.hash())
-}
-
-/// Gives [`Footing::synced`], if all the source's files are synced now.
-fn sync_if_written(source: &Opened, last: &mut LastFile) -> Option<u64> {
+/// `None` unless all the source's files are synced now.
+fn sync_if_written(source: &Opened, last: &mut LastFile) -> Option<Footing> {
     for (pinned, bytes) in source.ranges().filter(|it| it.0.awaits_sync()) {
         (!has_pending(last.open(source, pinned)?, bytes)).then_some(())?;
     }
     for pinned in source.at_risk.iter().filter(|it| it.awaits_sync()) {
         pinned.sync(&reopen(source, pinned)?).ok()?;
     }
-    Some(hash_versions(&source.at_risk))
+    Some(footing::of_synced(&source.at_risk))
 }
 
 fn reopen(source: &Opened, pinned: &Pinned) -> Option<File> {

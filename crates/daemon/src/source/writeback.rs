@@ -19,9 +19,11 @@ use super::pinned::Identity;
 use crate::clock;
 
 const FS_IOC_FIEMAP: libc::Ioctl = 0xc020_660b_u32 as _;
-/// `FIEMAP_EXTENT_DELALLOC`, `FIEMAP_EXTENT_DATA_INLINE` and `FIEMAP_EXTENT_UNWRITTEN`.
+const FS_IOC_FSGETXATTR: libc::Ioctl = 0x801c_581f_u32 as _;
+/// `FS_XFLAG_REALTIME`, `FS_XFLAG_PREALLOC` and `FS_XFLAG_EXTSIZE`.
+const ALLOCATES_AHEAD: u32 = 0x1 | 0x2 | 0x800;
+/// `FIEMAP_EXTENT_DELALLOC` and `FIEMAP_EXTENT_UNWRITTEN`.
 const DELAYED: u32 = 0x4;
-const INLINE: u32 = 0x200;
 const UNWRITTEN: u32 = 0x800;
 const PROBE_BYTES: usize = 16 << 10;
 const EXTENTS_AT_ONCE: usize = 32;
@@ -69,9 +71,22 @@ impl Writeback {
 
     /// Succeeds if all that has been read so far was the file's own bytes. It waits for no disk.
     pub fn check(&self) -> io::Result<()> {
+        self.hear(take_error)
+    }
+
+    /// The same on any file system. It writes the file out.
+    pub fn flush(&self) -> io::Result<()> {
+        self.hear(|file| match file.sync_data() {
+            // Its file system writes nothing.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            synced => synced,
+        })
+    }
+
+    fn hear(&self, ask: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
         let mut state = self.state.lock().unwrap();
         match &*state {
-            State::Pending(file) => take_error(file).inspect_err(|error| {
+            State::Pending(file) => ask(file).inspect_err(|error| {
                 *state = State::Failed(error.raw_os_error().unwrap_or(libc::EIO))
             }),
             State::Synced => Ok(()),
@@ -153,43 +168,21 @@ pub(super) fn has_pending(file: &File, bytes: Range<u64>) -> bool {
     })
 }
 
-/// Whether some of these bytes have blocks that no write has reached.
-pub(super) fn has_unwritten(file: &File, bytes: Range<u64>) -> bool {
-    any_extent(file, bytes, |flags, _| flags & UNWRITTEN != 0)
+/// For a file on XFS. Unless it was asked to, that allocates spare blocks only after bytes that were written.
+/// So a first block that stays unwritten has lost its bytes. It may write the file out.
+pub(super) fn has_lost_first_block(file: &File) -> io::Result<bool> {
+    let is_unwritten = || any_extent(file, 0..1, |flags, _| flags & UNWRITTEN != 0);
+    Ok(is_unwritten()
+        && flags(file)? & ALLOCATES_AHEAD == 0
+        && file.sync_data().map(|()| is_unwritten())?)
 }
 
-/// Whether a file's bytes are among its file system's metadata.
-pub(super) fn is_inline(file: &File) -> bool {
-    any_extent(file, 0..1, |flags, _| flags & INLINE != 0)
-}
-
-/// How much of a file has been written out, by its extents.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Written {
-    /// It has no block yet, and awaits one for its last byte.
-    Nothing,
-    /// It has blocks, and no write has reached any.
-    Reserved,
-    Part,
-    All,
-}
-
-impl Written {
-    pub fn of(file: &File, length: u64) -> Self {
-        let has = |bytes, bits| any_extent(file, bytes, |flags, _| flags & bits != 0);
-        if !has(0..length, DELAYED | UNWRITTEN) {
-            Self::All
-        } else if has(length - 1..length, DELAYED)
-            && !any_extent(file, 0..length, |flags, _| flags & DELAYED == 0)
-        {
-            Self::Nothing
-        } else if !any_extent(file, 0..length, |flags, _| {
-            flags & (DELAYED | UNWRITTEN) == 0
-        }) {
-            Self::Reserved
-        } else {
-            Self::Part
-        }
+fn flags(file: &File) -> io::Result<u32> {
+    let mut attributes = [0u32; 7];
+    // SAFETY: the descriptor is open, and the buffer has the size that the request names.
+    match unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FSGETXATTR, attributes.as_mut_ptr()) } {
+        0 => Ok(attributes[0]),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

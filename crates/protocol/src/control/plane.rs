@@ -190,6 +190,16 @@ impl Plane {
         self.control.cx.disks.are_excused = true;
     }
 
+    /// The logical clock's reading.
+    pub fn date(&self) -> super::Date {
+        self.control.cx.date()
+    }
+
+    /// What [`Self::date`] would give now, had the host's last boot run on. Give it before any other event.
+    pub fn handle_earlier_date(&mut self, date: super::Date) {
+        self.control.cx.resume_era(date);
+    }
+
     /// The host's key was made in this start, so no coflow can have named it. Give it before any other event.
     pub fn handle_first_start(&mut self) {
         self.control.cx.note_newcomer();

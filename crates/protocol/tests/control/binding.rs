@@ -522,21 +522,6 @@ fn a_move_that_is_repeated_under_another_number_still_waits_for_its_sum() {
     }
 }
 
-#[test]
-fn a_fragile_source_is_summed_after_a_second_and_then_resumes() {
-    let (mut cluster, id) = prepare(Kind::Submit);
-    cluster.fragile.insert("data-1".into());
-    hold_flows(&mut cluster);
-    cluster.start(0, id, then_wait(call(Kind::Submit), 30_000));
-    cluster.sleep(SECOND / 2);
-    assert_eq!(cluster.second_reads.len(), 0);
-    cluster.sleep(SECOND);
-    assert_eq!(cluster.second_reads.len(), 1);
-    cluster.doubted.insert("data-1".into(), None);
-    cluster.boot(1);
-    assert_eq!(seal(&mut cluster, id), Ok(()));
-}
-
 /// Host 1 is away for 4 s from before the call, and may have lost pages until so long after that began.
 fn with_doubt(
     kind: Kind,

@@ -96,8 +96,6 @@ pub struct Cluster {
     pub written: BTreeMap<String, Nanos>,
     /// Paths that may have lost pages unseen until then, or else until they are opened. No proof rules that out.
     pub doubted: BTreeMap<String, Option<Nanos>>,
-    /// Paths that only a sum would let resume.
-    pub fragile: BTreeSet<String>,
     /// How long a second read takes, and the rank of each that was asked for.
     pub sum_time: Nanos,
     pub second_reads: Vec<u64>,
@@ -203,7 +201,6 @@ impl Cluster {
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
             doubted: BTreeMap::new(),
-            fragile: BTreeSet::new(),
             sum_time: 0,
             second_reads: Vec::new(),
             queued: BTreeMap::new(),
@@ -679,7 +676,6 @@ impl Cluster {
         SourceInfo {
             disk: Some(0),
             doubted_until: None,
-            is_fragile: self.fragile.contains(path),
             lengths: vec![self.flow_bytes; parts as usize],
             opening: self.now,
             files: vec![io::FileState {

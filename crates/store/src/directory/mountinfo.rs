@@ -14,14 +14,18 @@ const SUBVOLUME_INODE: u64 = 256;
 /// How many links and steps up a path may take.
 const MOST_LINKS: usize = 80;
 
+#[derive(Clone, PartialEq, Eq)]
 pub struct Mount {
     /// No other mount has it while a file of this one is open.
-    id: i32,
+    pub id: i32,
     /// Of its whole file system. Each Btrfs subvolume has another in its files' metadata.
     pub device: u64,
     /// The directory of that file system that it shows, and where.
     pub root: PathBuf,
     pub point: PathBuf,
+    pub kind: String,
+    /// Where an overlay keeps what is written to it, as whoever mounted it named that.
+    pub upper: Option<PathBuf>,
 }
 
 impl Mount {
@@ -119,6 +123,8 @@ pub fn table() -> Vec<Mount> {
             device: rustix::fs::makedev(major.parse().ok()?, minor.parse().ok()?),
             root: unescape(&info.root),
             point: unescape(info.mount_point.to_str()?),
+            upper: (info.super_options.get("upperdir")).and_then(|it| Some(unescape(it.as_ref()?))),
+            kind: info.fs_type,
         })
     };
     let table = fs::read("/proc/self/mountinfo").unwrap_or_default();

@@ -669,7 +669,6 @@ fn describe(version: u32, lengths: Vec<u64>, is_summed: bool) -> SourceInfo {
     SourceInfo {
         disk: Some(0),
         doubted_until: None,
-        is_fragile: false,
         digests: digests
             .map(|&length| digest_of(length, Some(version)))
             .collect(),

@@ -136,8 +136,13 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
         let source = disk.whole("in/a");
         let mut wanted = disk.wanted(1, source, 1, false);
         wanted.check = true;
-        let mut measure = Measure::new(Pins::new(disk.roots.clone()), wanted.into(), false);
-        let mut opening = std::pin::pin!(measure.open(None));
+        let mut measure = Measure::new(
+            Pins::new(disk.roots.clone()),
+            wanted.into(),
+            false,
+            Default::default(),
+        );
+        let mut opening = std::pin::pin!(measure.open());
         let mut poll = || {
             opening
                 .as_mut()

@@ -64,7 +64,7 @@ impl Source {
     pub fn check_vouched_for(&self, info: &SourceInfo, has_gone_back: bool) -> Result<(), Error> {
         let cause = match (self.call.is_binding, has_gone_back) {
             _ if !self.needs_sum() || self.content().is_some() => return Ok(()),
-            _ if info.doubted_until > self.history.excused_until => {
+            (true, false) if info.doubted_until > self.history.excused_until => {
                 "its disk may have lost pages of it"
             }
             (true, false) => return Ok(()),
@@ -78,10 +78,10 @@ impl Source {
         Err(Error::new(Code::SourceMissing, message))
     }
 
-    /// For a check that has failed. A writer may be putting the same bytes back, so the last word is
-    /// that of one which waits for it. Returns false if this was that one.
+    /// For a check that has failed. A writer may be putting the same bytes back, or finishing a late source,
+    /// so the last word is that of one which waits for it. Returns false if this was that one.
     pub fn check_closed(&mut self, cx: &mut Context, tokens: &mut Tokens, net: &mut Port) -> bool {
-        let is_due = self.checked && self.writers != Writers::Await;
+        let is_due = (self.checked || self.late) && self.writers != Writers::Await;
         if is_due {
             self.writers = Writers::Await;
             self.ask_driver(cx, tokens, net, Phase::Undecided);
@@ -108,10 +108,6 @@ impl Source {
         source: manifest::Source,
         phase: Phase,
     ) {
-        assert!(
-            !(self.checked && self.is_sheaf()),
-            "a sheaf is offered once"
-        );
         tokens.last += 1;
         tokens.open.insert(tokens.last, self.first);
         self.token = Some(tokens.last);
@@ -126,6 +122,11 @@ impl Source {
             writers: self.writers,
             history: (!self.is_known(phase) && !self.files.is_final()).then_some(self.history),
         });
+    }
+
+    /// A sheaf is offered once, so one that has been opened for a check must be broken up.
+    pub fn is_rechecked_sheaf(&self) -> bool {
+        self.checked && self.is_sheaf()
     }
 
     pub fn content(&self) -> Option<Digest> {

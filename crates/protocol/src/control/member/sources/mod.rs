@@ -8,7 +8,7 @@ mod opening;
 mod sheaves;
 mod summing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use super::intake::Intake;
@@ -57,8 +57,6 @@ struct Own {
     latest_call: Option<((u32, FlowId), Nanos)>,
     /// Those whose sums a call's answer waits for, until they have them.
     due: Sparse<BTreeSet<FlowId>>,
-    /// Those that are to be summed if they are still open then, in order of that.
-    fragile: Sparse<VecDeque<(Nanos, FlowId)>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
     absent: Sparse<BTreeSet<FlowId>>,
     /// Late sources that are in place and whose sums the log may lack, and when `ready` asked for each.
@@ -155,8 +153,8 @@ impl Sources {
         let sources = self.own.sources.iter();
         let reopened = sources.filter_map(|(&first, it)| Some((first, it.unnoted_sum()?)));
         let readied = self.own.unlogged.iter().filter(|it| it.1.is_some());
-        let readied =
-            readied.filter_map(|(&first, _)| Some((first, self.own.sources[&first].content()?)));
+        let readied = readied
+            .filter_map(|(&first, _)| Some((first, self.own.sources.get(&first)?.content()?)));
         Vec::from_iter(reopened.chain(readied))
     }
 
@@ -305,7 +303,6 @@ impl Sources {
         while self.pass_over_at().is_some_and(|at| at <= cx.now()) {
             self.own.checking.edit(|all| all.pop_first());
         }
-        self.sum_fragile(cx);
         self.offer_opened(cx, net);
         self.check_shared_if_due(cx, (net, tokens));
         let shaken = self.own.shaken.take_if(|it| it.1 <= cx.now());
@@ -322,7 +319,6 @@ impl Sources {
             self.own.shaken.as_ref().map(|shaken| shaken.1),
             self.own.shared.deadline(),
             self.pass_over_at(),
-            self.own.fragile.front().map(|it| it.0),
         ];
         times.into_iter().flatten().min()
     }

@@ -81,7 +81,7 @@ impl Sources {
                 source.expected = expected;
                 source.history.footing = found.footing;
                 source.call = part.call.unwrap_or_default();
-                source.history.heard_at = is_current.then_some(cx.now());
+                source.history.is_current = is_current;
                 (source.fingerprint, source.again) = (stored, again || stored.is_some());
                 if start.is_some() {
                     source.named_at = cx.now();
@@ -123,12 +123,12 @@ impl Sources {
         };
         let has_changed = (result.as_ref()).is_err_and(|it| it.code == Code::SourceChanged);
         let was_open = !source.is_opening() || source.doubted.is_some();
-        let excused_until = source.history.excused_until;
+        // No age helps a source whose call did not wait for it.
+        let may_ask = source.history.excused_until.is_none() && source.call.is_binding;
         match result {
             Ok(info) if !source.is_opening() => self.on_digests(cx, (net, tokens), first, &info),
-            Ok(info) if info.doubted_until.is_some() && excused_until.is_none() => {
-                self.doubt(first, info)
-            }
+            _ if source.is_rechecked_sheaf() => self.break_up(cx, (net, tokens), first),
+            Ok(info) if info.doubted_until.is_some() && may_ask => self.doubt(first, info),
             _ if has_changed && source.is_sheaf() => self.break_up(cx, (net, tokens), first),
             _ if has_changed && was_open => self.shake(cx, (net, tokens), first),
             result => return self.settle_opening(cx, (net, tokens), first, result),
@@ -153,7 +153,6 @@ impl Sources {
                 .check_vouched_for(info, self.has_gone_back)
                 .and(result);
         }
-        let is_fragile = result.as_ref().is_ok_and(|info| info.is_fragile);
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
         let accept = |source: &mut Source| {
@@ -194,9 +193,6 @@ impl Sources {
         accepted.inspect_err(|_| self.forgo_sum(first))?;
         self.note_if_late(first);
         self.pursue_sum(cx, (net, tokens), first);
-        if is_fragile {
-            self.note_fragile(cx, first);
-        }
         if let Some(files) = files {
             self.note_files(cx, tokens, first, files, is_free);
         }

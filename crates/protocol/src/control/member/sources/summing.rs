@@ -1,18 +1,14 @@
 //! Gets the sums that answers wait for: a call's, which the steward asks for, and that of `ready`.
 //!
 //! A source whose flows are delivered has its sum from their acknowledgements. So it is read a second time only if an
-//! answer is due before that, or if nothing else would let it resume.
-
-use std::collections::VecDeque;
+//! answer is due before that.
 
 use super::{Links, Note, Phase, Sources};
 use crate::control::context::Context;
+use crate::control::member::source::Source;
 use crate::io::SourceInfo;
 use crate::request::Logging;
-use crate::{FlowId, Nanos, SECOND};
-
-/// Short stages are over by then.
-const FRAGILE_PAUSE: Nanos = SECOND;
+use crate::{FlowId, Nanos};
 
 impl Sources {
     /// The steward is told the batch's sums together, once this host has them all.
@@ -35,11 +31,12 @@ impl Sources {
             self.pursue_sum(cx, (net, tokens), first);
         }
         let awaited = self.own.unlogged.iter().filter(|it| *it.1 <= Some(by));
-        let stage = |(first, _)| match self.own.sources[first].has_sum() {
+        let awaited = awaited.filter_map(|it| self.own.sources.get(it.0));
+        let stage = |source: &Source| match source.has_sum() {
             true => Logging::AwaitsKeepers,
             false => Logging::Reading,
         };
-        awaited.map(stage).max().unwrap_or(Logging::Done)
+        awaited.map(|it| stage(it)).max().unwrap_or(Logging::Done)
     }
 
     /// For a source that is known to be in place.
@@ -100,18 +97,5 @@ impl Sources {
             self.own.notes.add(flow, Note::Stamp(fingerprint));
         }
         self.pursue_sum(cx, links, first);
-    }
-
-    pub(super) fn note_fragile(&mut self, cx: &Context, first: FlowId) {
-        (self.own.fragile).edit(|all| all.push_back((cx.now() + FRAGILE_PAUSE, first)));
-    }
-
-    pub(super) fn sum_fragile(&mut self, cx: &mut Context) {
-        while self.own.fragile.front().is_some_and(|it| it.0 <= cx.now())
-            && let Some((_, first)) = self.own.fragile.edit(VecDeque::pop_front)
-        {
-            let rank = self.rank;
-            self.with(first, |source| source.ask_for_sum(cx, rank));
-        }
     }
 }
