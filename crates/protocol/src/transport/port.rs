@@ -56,6 +56,8 @@ enum Company {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
     Coflow(Ticket),
+    /// That a coflow has bytes on the disk.
+    Stored(Ticket),
     Incoming(FlowKey),
     Outgoing(FlowKey),
 }
@@ -91,16 +93,21 @@ impl Command {
             Self::Close(ticket, _) => (Some(Subject::Coflow(ticket)), &[][..]),
             _ => (None, &[][..]),
         };
-        one.into_iter()
-            .chain(flows.iter().map(|flow| Subject::Outgoing(flow.key)))
+        let stored = match *self {
+            Self::Close(ticket, false) => Some(Subject::Stored(ticket)),
+            _ => None,
+        };
+        (one.into_iter().chain(stored)).chain(flows.iter().map(|flow| Subject::Outgoing(flow.key)))
     }
 }
 
 impl Event {
     fn subjects(&self) -> [Subject; 2] {
         let (ticket, flow) = match *self {
-            Self::Saved { key, .. }
-            | Self::Changed { key, .. }
+            Self::Saved { key, .. } => {
+                return [Subject::Stored(key.ticket), Subject::Incoming(key)];
+            }
+            Self::Changed { key, .. }
             | Self::Abandoned { key, .. }
             | Self::Claimed { key, .. }
             | Self::AppendEmpty(Piece { key, .. }) => {
@@ -292,7 +299,7 @@ impl Port {
         self.end(ticket, false);
     }
 
-    /// Closes a coflow whose bytes stay on the disk.
+    /// Closes a coflow whose bytes stay on the disk. Each flow that has all come is still [saved](Event::Saved).
     pub fn close_and_count(&mut self, ticket: Ticket) {
         self.end(ticket, true);
     }
@@ -304,7 +311,9 @@ impl Port {
             self.offered.shrink_to(KEPT);
             self.totals.shrink_to(KEPT);
         }
-        self.saved.remove(&ticket);
+        if !counted {
+            self.saved.remove(&ticket);
+        }
         self.end_gathering();
         self.sends.retain(|send| {
             send.ticket() != Some(ticket) || {
@@ -549,11 +558,13 @@ impl Port {
             Command::Bar(key, sender) => net.bar(now, key, sender),
             Command::Forget(key) => {
                 net.forget(key);
+                net.receiver.last_writes.forget(key);
                 self.recount(net, key.ticket);
             }
             Command::Abandon(key) => net.abandon(key),
             Command::Keep(key, copy) => {
                 net.keep(key, *copy);
+                net.receiver.last_writes.forget(key);
                 self.recount(net, key.ticket);
             }
             Command::Allow(ticket, bytes) => net.allow(ticket, bytes),
@@ -569,6 +580,9 @@ impl Port {
                         .push(std::mem::take(&mut coflows.all[slot].saved));
                 }
                 net.close(ticket);
+                if !counted {
+                    net.receiver.last_writes.forget_all(ticket);
+                }
             }
             Command::StrainedTimeout(timeout) => net.set_strained_timeout(timeout),
             Command::Rack(mates) => net.set_rack(mates),

@@ -409,15 +409,16 @@ fn a_read_anywhere_of_a_failed_coflow_ends_however_seldom_its_host_asks() {
     assert!(is_refused, "{answer:?}");
 }
 
-/// `docs/api.md`: a read fails if the coflow fails before the flow is saved.
 #[test]
-fn a_flow_whose_write_outlasts_the_failure_is_kept_and_served_after_a_restart() {
+fn a_flow_whose_write_outlasts_the_failure_is_served_once_it_is_synced() {
     let mut w = after(Open, &[]);
     w.c.paces.insert(R, (u64::MAX, w.c.now + 10 * SECOND));
     let (number, batch) = (1, shuffle(&[S], &[R]));
     assert!(w.call(Call::Add { number, batch }) && w.call(Call::Cancel));
-    w.c.sleep(20 * SECOND);
     assert_eq!(w.c.refusal(R, w.id, locate(1, 0)).code, Code::Cancelled);
+    w.c.sleep(20 * SECOND);
+    let read = w.c.call(R, w.id, locate(1, 0));
+    assert!(matches!(read, Response::Located(_)), "{read:?}");
     w.c.boot(R);
     let read = w.c.call(R, w.id, locate(1, 0));
     assert!(matches!(read, Response::Located(_)), "{read:?}");

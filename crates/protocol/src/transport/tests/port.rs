@@ -37,12 +37,13 @@ fn hears(port: &mut Port, wanted: impl Fn(Event) -> bool) -> bool {
 }
 
 #[test]
-fn a_flow_that_is_forgotten_or_closed_is_not_reported_saved_afterwards() {
+fn a_flow_that_is_forgotten_or_closed_is_not_reported_saved_unless_its_bytes_stay() {
     type Order = fn(&mut Port, FlowKey);
-    let orders: [(Order, bool); 3] = [
+    let orders: [(Order, bool); 4] = [
         (|_, _| (), true),
         (|port, key| port.forget(key), false),
         (|port, key| port.close(key.ticket), false),
+        (|port, key| port.close_and_count(key.ticket), true),
     ];
     for ((order, saved), early) in orders.into_iter().flat_map(|o| [(o, true), (o, false)]) {
         let ((mut net, piece), mut port) = (saved_and_untold(), Port::default());

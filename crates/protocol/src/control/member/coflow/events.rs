@@ -41,6 +41,9 @@ impl Member {
             Step::Saved.log(self.id);
             (self.report_at, self.fetching) = (Some(cx.now()), false);
             self.check_declared(cx);
+        } else if self.is_closed() && self.content.has_fed {
+            // Its lot may have copies that lack these flows.
+            self.report_at = Some(cx.now());
         }
     }
 
