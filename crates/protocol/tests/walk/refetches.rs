@@ -423,3 +423,38 @@ fn a_flow_whose_write_outlasts_the_failure_is_served_once_it_is_synced() {
     let read = w.c.call(R, w.id, locate(1, 0));
     assert!(matches!(read, Response::Located(_)), "{read:?}");
 }
+
+#[test]
+fn a_read_anywhere_of_a_failed_coflow_asks_both_copies_that_one_host_has() {
+    let mut w = after(OpenTwoCopies, &[]);
+    let holder = w.find(Heir).unwrap();
+    let former = *w.c.disks[&holder].names.keys().next().unwrap();
+    let others = Vec::from_iter((STAND_IN..STEWARD).filter(|&it| it != holder));
+    let limit_others = |w: &mut World, bytes| {
+        for &host in &others {
+            w.c.capacities.insert(host, bytes);
+            w.c.report_space(host);
+        }
+    };
+    limit_others(&mut w, 0);
+    // The reroute changes the receiver's lot, whose former copy stays until the new one has been read back.
+    let (number, batch) = (1, shuffle(&[S], &[holder]));
+    assert!(w.call(Call::Add { number, batch }));
+    w.c.reread_time = 5 * SECOND;
+    assert!(w.call(reroute(0, holder, R)) && w.call(Call::Cancel));
+    w.c.kill(R);
+    w.c.kill(holder);
+    let flows = &mut w.c.disks.get_mut(&holder).unwrap().flows;
+    flows.retain(|key, _| key.ticket == former || key.flow.batch == 1);
+    w.c.reread_time = MILLISECOND;
+    w.c.replace(R);
+    w.c.boot(holder);
+    limit_others(&mut w, u64::MAX / 2);
+    w.c.caller.loan = Some(1);
+    let (flows, in_order) = (Run::cover(w.saved.first().copied()), true);
+    w.c.start(others[0], w.id, Call::Borrow { flows, in_order });
+    let read = w.c.start(others[0], w.id, locate(0, 0));
+    w.c.sleep(10 * SECOND);
+    let answer = w.c.take_reply(read);
+    assert!(matches!(answer, Some(Response::Located(_))), "{answer:?}");
+}

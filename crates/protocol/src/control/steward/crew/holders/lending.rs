@@ -157,9 +157,6 @@ impl Crew {
                     self.serves(**it)
                 }
         }));
-        for host in &supply.tried {
-            lenders.extract_if(.., |it| it.host == *host).next();
-        }
         // A reader does not wait until its holder is suspect. A host that leaves has all its lots to send.
         let merit = |place: &&Place| {
             let holder = holder_at(place);
@@ -174,7 +171,12 @@ impl Crew {
             });
             (holder.is_none(), flaws)
         };
-        if let Some(&Place { host, ticket, .. }) = lenders.into_iter().min_by_key(merit) {
+        // A host's places are asked in this order, so those that have had their turn are its first.
+        lenders.sort_by_key(merit);
+        for host in &supply.tried {
+            lenders.extract_if(.., |it| it.host == *host).next();
+        }
+        if let Some(&&Place { host, ticket, .. }) = lenders.first() {
             if ticket == record.ticket {
                 self.confirm_member(cx, record, host);
             }
