@@ -97,6 +97,7 @@ The flow's last write began before the failure and ended 7.6 s after it, and the
 The bytes stay, and are served after a restart, which a test shows. To serve them sooner, the transport would have to follow a closed coflow's writes. That is not built.
 
 A review put this back among the known issues. The cause is a guess, since the first seed was never traced. And `docs/api.md` says that a failed coflow's saved flows can be read, so the test pins a bug, and the wider excuse hides it from the soak.
+It is [fixed since](bugs/failure-hides-flow-that-its-disk-syncs.md), and the excuse is gone.
 
 ### Narrower excuses
 
@@ -123,3 +124,35 @@ The other ranges had only the tests' seeds, and one run that was stopped. Their 
 | 6000100021 | A saved batch is lost, and its source is a saved flow on a host that never answers. Reads give `host_lost` for good. Not traced |
 
 The goal of 100,000 clean seeds is not met. Lost quorums do not yet meet joins, leaves or the destruction of a host that jobs name.
+
+## The seeds of 2d06bebc
+
+Ten of 9,000 fresh seeds failed on 2d06bebc, and so did ten that the records name. To see which causes outlived the third round, we applied its fixes in the members, the searches and the keepers' votes to 2d06bebc, and left out all that changes other packets. A seed then runs as before until one of those fixes acts, which may be before its failure.
+That overturned two guesses from reading the traces: 5076000719 and 4276000119 looked like cases that had been fixed, and still failed.
+
+| Seeds | How it showed | Cause | Now |
+|---|---|---|---|
+| 5076000719 | `data_lost` | A search passed over a relieved receiver that a backup had given its flows back | Open |
+| 5076000876 | `data_lost` | Wrong bytes from the source made the holder distrust a copy on the same host | Fixed in the third round: `wrong_bytes_from_elsewhere_do_not_discredit_a_former_copy` |
+| 4276000119 | A stuck read | A loan asked one of a host's two copies twice | [Fixed](bugs/loan-asks-one-copy-twice.md) |
+| 5076001321, 5020002991 | A read spun | A reading was to be recorded under a record that had gone back | Fixed in the third round: `a_reader_is_answered_whenever_the_quorum_is_lost_as_its_reading_is_recorded` |
+| 4200800574, 5020001400 | A stuck read | A holder listed a copy that it never sent | Fixed in the third round: `a_read_does_not_wait_for_a_copy_that_its_holder_cannot_prove` |
+| 5076000078, 5003001094 | The same | The same | The read ends, with a `data_lost` that names the copy and `tagflow rescue`. In the first, no sum could prove it: the rest of its lot and a sibling were lost, and their sources had changed. The checker calls that wrong, unless the copy is an old disk's |
+| 5020000366 | A wiped host never finished its recovery | Not traced. It passes with those fixes, of which only the review of a loss at each vote concerns keepers | |
+| 1076000922 | `conflict` for an issued ID | Its submission overtook the issuer's word | Fixed in the third round: `an_issued_id_is_then_admitted_though_its_submission_overtakes_the_issuers_word` |
+| 4076001134, 3000800280, 4200800958 | That, and `conflict` for a client's own ID | All clocks had been fast, and keepers had restarted. A move then makes their doubt of earlier IDs lasting | The second is as `docs/failures.md` says, and stays a known issue |
+| 1076000638, 3000800295, 5076000240 | `conflict` for a reroute | Its receiver had handed its flows over, as `docs/copies.md` says | The checker was wrong |
+| 4276001087 | `host_lost` from a host that ran | A source that is a saved flow had no room on its sender for the host timeout | The checker was wrong: it had judged that very refusal true |
+
+Seeds 5001002324, 5002000809, 5002001736 and 5004000045 no longer failed on 2d06bebc.
+
+### The excuses, reviewed
+
+| Excuse | Finding |
+|---|---|
+| `data_lost` beside an old disk's copy that nothing proves | It would have hidden a restored host that has its whole lot, which the verdict's sum proves. It now needs that host to lack another flow of the lot. It still does not ask whether the siblings could prove the copy |
+| Another ticket in a withheld release | Sound. The ticket must have been seen on a disk or at a source under that ID before the loss, and the answer has no verdict |
+| The refusal of a flow that was synced near or after its coflow's failure | It hid a bug, and is gone. It still excuses the deletion of such a flow |
+
+Of the shelved work's excuses we took three, each narrower. A handed-over receiver's reroute may be refused only if the client had heard no verdict. An own ID needs fast clocks. A `host_lost` for lack of room must name the host that refused.
+We left out a longer wait for a hung disk, a coflow that the checker cannot see, and `MoveAtRisk`.

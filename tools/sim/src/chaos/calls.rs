@@ -1,5 +1,7 @@
 //! Makes the jobs' calls, repeats them at other hosts, and records the answers.
 
+use std::collections::BTreeSet;
+
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
     Caller, Code, Error, HolderState, Holdup, Location, Request, RequestId, Response, Status,
@@ -392,9 +394,14 @@ impl Chaos<'_> {
         error: &Error,
     ) -> Option<HostId> {
         let job = &self.jobs[call.job];
-        let mut holders = self
-            .members_with(world, (job.ticket?, flow), call.made)
-            .into_iter();
+        let ticket = job.ticket?;
+        let mut holders = (self.members_with(world, (ticket, flow), call.made)).into_iter();
+        // The verdict's sum proves a lot that is whole.
+        let lacks_some_of_lot = |host| {
+            let mut lot =
+                (job.added_flows()).filter(|&it| job.receiver_of(it) == job.receiver_of(flow));
+            lot.any(|it| self.saved.lacks(world, host, ticket, it))
+        };
         match &job.verdict {
             // Only its holders serve a failed coflow's flow.
             Some((at, Verdict::Failed(failure))) => {
@@ -407,7 +414,8 @@ impl Chaos<'_> {
                 let is_unprovable = error.message.contains(&format!(
                     "host {it} has a copy of the flow that may not be the verdict's"
                 )) && self.saved.came_back_with(*it, job.ticket, flow)
-                    && job.files[job.entry_of(flow)].version > 0;
+                    && job.files[job.entry_of(flow)].version > 0
+                    && lacks_some_of_lot(*it);
                 error.code == Code::DataLost && !is_unprovable
             }),
         }
@@ -499,11 +507,8 @@ impl Chaos<'_> {
             let wanted_until = call.made.min(job.first_rerouted_at.unwrap_or(now));
             job.wanted_until = job.wanted_until.max(wanted_until);
             let due = matches!(call.ask, Ask::Wait | Ask::Cancel | Ask::Release);
-            let known = job
-                .verdict
-                .as_ref()
-                .is_some_and(|verdict| verdict.0 < call.made);
-            return !(due || known) || self.wrong(now, call, "no verdict".into());
+            return !(due || job.was_decided_by(call.made))
+                || self.wrong(now, call, "no verdict".into());
         };
         let outcome = match &verdict {
             Verdict::Complete => Outcome::Complete,
@@ -582,14 +587,31 @@ impl Chaos<'_> {
         true
     }
 
+    /// Whether this refuses a client's own ID for releases that fast clocks have dated later. It takes more of those
+    /// than a recall brings: `docs/failures.md`.
+    fn may_be_forgotten(&self, number: usize, error: &Error) -> bool {
+        let id = self.jobs[number].id;
+        let jobs = self.jobs.iter().filter(|it| it.released).map(|it| it.id);
+        let ids = BTreeSet::from_iter(jobs.chain(self.streams.released_ids()));
+        let is_later =
+            |it: &CoflowId| it.created_ms() > id.created_ms() + self.limits.retention / MILLISECOND;
+        error.code == Code::Conflict
+            && error.message.contains("releases with later dates")
+            && self.wild_clocks
+            && !id.is_issued()
+            && ids.into_iter().filter(is_later).count() > self.limits.max_tombstones.div_ceil(64)
+    }
+
     fn error(&mut self, now: Nanos, call: &Pending, error: Error) -> bool {
         let (coflow, host) = (call.job as Coflow, call.host);
         let names_leaver = self.names_leaver(&error);
+        let is_refused = names_leaver || self.may_be_forgotten(call.job, &error);
+        let is_handed_over = self.is_handed_over(call.job, &error);
         let job = &mut self.jobs[call.job];
 
         let event = match (error.code, call.ask) {
             (Code::Unavailable, _) => return false,
-            (_, Ask::Submit) if names_leaver && !call.after_admission => {
+            (_, Ask::Submit) if is_refused && !call.after_admission => {
                 job.refusal = Some(error.message);
                 return true;
             }
@@ -604,6 +626,7 @@ impl Chaos<'_> {
                 return false;
             }
             (Code::Decided, Ask::Reroute) => return true,
+            (_, Ask::Reroute) if is_handed_over && !job.was_decided_by(call.made) => return true,
             (Code::WrongHost, Ask::Read(id)) if call.host != job.receiver_of(id) => return false,
             (Code::WrongHost, Ask::Read(_)) if job.may_be_rerouted() => return true,
             (Code::Conflict, _) if job.rival.is_none() || job.admitted => {

@@ -217,6 +217,11 @@ impl<'a> Job<'a> {
         }
     }
 
+    /// Whether the client had heard a verdict before that time.
+    pub fn was_decided_by(&self, at: Nanos) -> bool {
+        self.verdict.as_ref().is_some_and(|verdict| verdict.0 < at)
+    }
+
     pub fn first_flow(&self, entry: usize) -> FlowId {
         let part = &self.batches[self
             .batches

@@ -122,6 +122,7 @@ impl Chaos<'_> {
                 self.trace(world, host, format_args!("is to leave"));
                 self.operator.unsettle(world.now);
                 world.input(host, Input::Drain(true));
+                self.operator.moved.insert(host);
                 world.input(host, Input::Move(true));
                 stage
             }

@@ -70,6 +70,8 @@ pub struct Operator {
     /// The latest chain that any host has had, and the hosts that have lost state and not caught up.
     pub chain: Arc<Chain>,
     pub behind: BTreeSet<HostId>,
+    /// Those that have ever been told to move their flows.
+    pub moved: BTreeSet<HostId>,
 }
 
 impl Operator {
@@ -175,6 +177,7 @@ impl Operator {
             removed: BTreeSet::new(),
             chain: setup.first.clone(),
             behind: BTreeSet::new(),
+            moved: BTreeSet::new(),
         }
     }
 
@@ -313,6 +316,7 @@ impl Chaos<'_> {
 
     pub(super) fn set_moving(&mut self, world: &mut World, host: HostId, is_moving: bool) {
         self.trace(world, host, format_args!("moves its flows: {is_moving}"));
+        self.operator.moved.extend(is_moving.then_some(host));
         world.input(host, Input::Drain(is_moving));
         world.input(host, Input::Move(is_moving));
     }

@@ -1,7 +1,7 @@
 //! Clients that go on without a host: one that is down if there is one, and else one that is not.
 
 use tagflow_measure::history::{Coflow, Event};
-use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::request::{Call, Code, Error, Response};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{HostId, Nanos};
 
@@ -124,6 +124,19 @@ impl Chaos<'_> {
         true
     }
 
+    /// Whether this refuses the job's reroute of a receiver that was told to move its flows.
+    pub(super) fn is_handed_over(&self, number: usize, error: &Error) -> bool {
+        let attempt = self.jobs[number].attempt.as_ref().map(|it| &it.call);
+        let Some(Call::Reroute { reroute, .. }) = attempt else {
+            return false;
+        };
+        let is_named = |&Move { from, .. }: &Move| {
+            self.operator.moved.contains(&from)
+                && (error.message).starts_with(&format!("host {from} has handed its flows over"))
+        };
+        error.code == Code::Conflict && reroute.receivers.iter().any(is_named)
+    }
+
     /// Takes an answer to the job's reroute, as far as it tells where the flows are.
     pub(super) fn note_reroute(
         &mut self,
@@ -131,12 +144,13 @@ impl Chaos<'_> {
         number: usize,
         response: &Response,
     ) -> Result<(), String> {
-        let names_leaver = matches!(response, Response::Error(error) if self.names_leaver(error));
+        let is_refused = matches!(response, Response::Error(error)
+            if self.names_leaver(error) || self.is_handed_over(number, error));
         let job = &mut self.jobs[number];
         let attempt = job.attempt.as_mut().expect("it was drawn");
         let chosen = match response {
             Response::Status(_) | Response::Unbound(..) => true,
-            Response::Error(error) if error.code == Code::Decided || names_leaver => false,
+            Response::Error(error) if error.code == Code::Decided || is_refused => false,
             _ => return Ok(()),
         };
         match attempt.chosen.replace(chosen) {

@@ -72,6 +72,12 @@ impl SavedFlows {
         got_at.is_some() && got_at <= self.lost_at.get(&host)
     }
 
+    /// Whether the host is without the right bytes of a flow that has any.
+    pub fn lacks(&self, world: &World, host: HostId, coflow: Ticket, flow: FlowId) -> bool {
+        self.get(coflow, flow).is_some_and(|it| it.owner.is_some())
+            && (self.sound_copies(world, coflow, flow).iter()).all(|it| it.0 != host)
+    }
+
     /// The hosts that have ever had the flow synced.
     pub fn holders(&self, coflow: Ticket, flow: FlowId) -> impl Iterator<Item = HostId> {
         let saved = self.get(coflow, flow).into_iter();
@@ -200,7 +206,6 @@ impl Chaos<'_> {
             // An old disk can bring a copy back.
             .filter(|(host, _)| self.saved.lost_at.get(host).is_none_or(|&at| at <= since))
             .map(|it| it.0)
-            .filter(|&host| !self.came_too_late(host, coflow, flow))
             .collect()
     }
 }

@@ -342,6 +342,8 @@ impl Chaos<'_> {
             {
                 Ok(())
             }
+            // Its source is a saved flow, and the refusal of that loan has been judged.
+            Code::HostLost if self.streams.lacked_room_for(number, error) => Ok(()),
             _ => {
                 let event = Event::TurnedAway {
                     coflow: coflow(number),

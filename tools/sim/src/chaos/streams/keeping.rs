@@ -112,6 +112,8 @@ impl Chaos<'_> {
                     self.recorder
                         .record(world.now, Event::Wrong { coflow, what });
                 }
+                let lasting = is_over.then(|| (number - FIRST_STREAM, host, error.message.clone()));
+                self.streams.lasting_refusals.extend(lasting);
                 is_over.then(|| Err(Error::new(Code::HostLost, error.message)))
             }
             _ => None,

@@ -136,15 +136,28 @@ pub struct Streams<'a> {
     openings: BTreeMap<RequestId, (HostId, Box<SourceRequest>)>,
     /// By host, boot and token, since when such a source has had no room to borrow.
     cramped: BTreeMap<(HostId, u32, u64), Nanos>,
+    /// By stream, the host and the words of each refusal for which such a source was given up.
+    lasting_refusals: BTreeSet<(usize, HostId, String)>,
 }
 
 impl Streams<'_> {
+    fn lacked_room_for(&self, number: usize, error: &Error) -> bool {
+        self.lasting_refusals.iter().any(|(stream, host, words)| {
+            (*stream, Some(*host)) == (number, error.host) && error.message.ends_with(words)
+        })
+    }
+
     pub fn have_ended(&self) -> bool {
         self.all.iter().all(|it| it.phase == Phase::Gone)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = CoflowId> {
         self.all.iter().map(|it| it.id)
+    }
+
+    pub fn released_ids(&self) -> impl Iterator<Item = CoflowId> {
+        let is_released = |it: &&Stream| it.phase == Phase::Gone && it.ticket.is_some();
+        self.all.iter().filter(is_released).map(|it| it.id)
     }
 
     pub fn stuck(&self) -> impl Iterator<Item = Event> {
