@@ -132,7 +132,7 @@ That overturned two guesses from reading the traces: 5076000719 and 4276000119 l
 
 | Seeds | How it showed | Cause | Now |
 |---|---|---|---|
-| 5076000719 | `data_lost` | A search passed over a relieved receiver that a backup had given its flows back | Open |
+| 5076000719 | `data_lost` | A search passed over a relieved receiver that a backup had given its flows back | [Fixed](bugs/search-passes-over-relieved-receiver.md) |
 | 5076000876 | `data_lost` | Wrong bytes from the source made the holder distrust a copy on the same host | Fixed in the third round: `wrong_bytes_from_elsewhere_do_not_discredit_a_former_copy` |
 | 4276000119 | A stuck read | A loan asked one of a host's two copies twice | [Fixed](bugs/loan-asks-one-copy-twice.md) |
 | 5076001321, 5020002991 | A read spun | A reading was to be recorded under a record that had gone back | Fixed in the third round: `a_reader_is_answered_whenever_the_quorum_is_lost_as_its_reading_is_recorded` |

@@ -458,3 +458,27 @@ fn a_read_anywhere_of_a_failed_coflow_asks_both_copies_that_one_host_has() {
     let answer = w.c.take_reply(read);
     assert!(matches!(answer, Some(Response::Located(_))), "{answer:?}");
 }
+
+#[test]
+fn no_flow_is_called_lost_while_a_relieved_receiver_asks_to_be_listed_again() {
+    for pause in 0..12 {
+        let mut w = after(Complete, &[Drain(Receiver), Undrain(Receiver)]);
+        let heir = w.find(Heir).unwrap();
+        (w.c.files).extend([S, R].map(|it| (format!("data-{it}"), None)));
+        w.c.kill(STEWARD);
+        w.c.disks.get_mut(&heir).unwrap().flows.clear();
+        // The keepers are slow to list it.
+        w.c.record_times
+            .extend((0..3).map(|it| (it, 20 * MILLISECOND)));
+        w.c.disks.insert(R, w.first_disk.clone());
+        w.c.boot(R);
+        w.c.sleep(pause * HOP);
+        w.c.boot(heir);
+        let early = w.c.start(heir, w.id, locate(0, 0));
+        w.c.sleep(5 * SECOND);
+        let answer = w.c.take_reply(early);
+        let is_lost = matches!(&answer, Some(Response::Error(it)) if it.code == Code::DataLost);
+        assert!(!is_lost, "{pause}: {answer:?}");
+        assert!(read(&mut w, heir, 0).is_ok());
+    }
+}

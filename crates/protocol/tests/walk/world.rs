@@ -130,7 +130,7 @@ pub struct World {
     pub id: CoflowId,
     ticket: Ticket,
     /// The receiver's, at the start.
-    first_disk: Disk,
+    pub first_disk: Disk,
     /// Each flow that some disk has had.
     pub saved: BTreeSet<FlowId>,
     cut: BTreeSet<HostId>,

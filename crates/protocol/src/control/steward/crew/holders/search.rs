@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::super::Crew;
+use super::super::member::MemberView;
 use super::gate::{List, Place};
 use super::standing::answers;
 use crate::control::context::Context;
@@ -296,10 +297,19 @@ impl Crew {
                 waits = true;
             }
         }
+        let mut unknown = Vec::new();
+        for (&lot, flows) in &search.flows {
+            if search.question.is_some() && self.may_be_listed_again(cx, record, lot) {
+                let message = format!("host {lot} gave the flow up, and may have it again");
+                unknown.push((flows.clone(), passing(lot, message), false));
+                self.holders_mut().look_again(cx, lot);
+                waits |= cx.now() < search.until;
+            }
+        }
         if waits {
             return true;
         }
-        let (mut unknown, mut found, mut sent) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let (mut found, mut sent) = (Vec::new(), BTreeSet::new());
         let mut lacking = BTreeSet::from_iter(search.flows.values().flatten().copied());
         if record.failure().is_some() && self.batches.is_some() && seeker.1 != record.ticket {
             // A copy does not know of batches, and would give the coflow's failure.
@@ -396,6 +406,12 @@ impl Crew {
             self.holders_mut().unrelayed.insert(seeker.0);
         }
         false
+    }
+
+    /// A relieved receiver answers its share only if it has no flow. One whose disk has gone back asks to be listed.
+    fn may_be_listed_again(&self, cx: &Context, record: &Record, host: HostId) -> bool {
+        let owes_answer = |it: &MemberView| it.brief_serial > Some(it.heard_serial);
+        record.is_relieved(host) && answers(cx, host) && self.member(host).is_some_and(owes_answer)
     }
 
     /// If a place cannot send to a host, whether that has lasted for the host timeout.
