@@ -16,6 +16,10 @@ def tenant(name, token, **more):
     return f'\n[[tenants]]\nname = "{name}"\ntoken = "{token}"\n{rest}'
 
 
+def with_tenants(host, text):
+    return text + tenant("a", A) + tenant("b", B)
+
+
 def code(answer):
     status, body = answer
     return body.get("code", status) if isinstance(body, dict) else status

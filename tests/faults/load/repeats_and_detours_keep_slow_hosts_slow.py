@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+# Expected to fail
+# Needs a quiet machine
+"""A burst of stages takes slow hosts about as long as the same stages do when they come a few at a time.
+
+20 senders share a tenth of a core, and 400 healthy hosts have the other cores. 200 small stages come at once,
+each at a host of its own choice. The control has ten under way at a time. With `--receivers` the slow hosts receive.
+With `--short-timeout` the host timeout is 15 s.
+"""
+
+import asyncio
+import contextlib
+import os
+import random
+import socket
+import subprocess
+import sys
+import time
+from collections import Counter
+
+from rig import finish, new_id
+from rigs.crowd import CONTROL, Fleet, code
+
+HEALTHY, SLOW, STAGES, PATIENCE = range(400), range(400, 420), 200, 90
+# It takes 9 ms of every 10 from one core, as a busy neighbour would.
+THIEF = """
+import os, sys, time
+os.sched_setaffinity(0, [int(sys.argv[1])])
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+end = time.time() + 120
+while (now := time.time()) < end:
+    while time.time() < now + 0.009:
+        pass
+    time.sleep(0.001)
+"""
+
+
+def sockets(c):
+    """The MiB that wait in the slow hosts' sockets, and the datagrams that those have dropped."""
+    theirs = {socket.inet_aton(c.address(it))[::-1].hex().upper() for it in SLOW}
+    rows = [it.split() for it in open("/proc/net/udp")]
+    rows = [it for it in rows if it[1].split(":")[0] in theirs]
+    queued = sum(int(it[4].split(":")[1], 16) for it in rows)
+    return queued >> 20, sum(int(it[-1]) for it in rows)
+
+
+async def main(c):
+    # The slow hosts have all their sessions before the core is taken away.
+    manifest = c.shuffle(SLOW, HEALTHY, 100)[0]
+    assert code(await c.decide(0, "/v1/coflows/" + new_id(), manifest)) == "complete"
+    await asyncio.sleep(1)
+    *others, last = sorted(os.sched_getaffinity(0))
+    for host, daemon in c.daemons.items():
+        for thread in os.listdir(f"/proc/{daemon.pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), [last] if host in SLOW else others)
+    os.sched_setaffinity(0, others)
+    before = [await c.counters(it) for it in (SLOW, HEALTHY)]
+    gate, ends = asyncio.Semaphore(10 if CONTROL else STAGES), Counter()
+
+    async def stage():
+        async with gate:
+            sides = [SLOW, random.sample(HEALTHY, 2)]
+            if "--receivers" in sys.argv:
+                sides.reverse()
+            manifest = c.shuffle(*sides, 1000, final=True)[0]
+            url, front = "/v1/coflows/" + new_id(), random.choice(HEALTHY)
+            end = code(await c.decide(front, url, manifest, 1000))
+            ends[end] += 1
+            await c.ask(front, "DELETE", url)
+
+    thief = subprocess.Popen([sys.executable, "-c", THIEF, str(last)])  # noqa: ASYNC220
+    began, tasks = time.time(), [asyncio.create_task(stage()) for _ in range(STAGES)]
+    while tasks and time.time() < began + PATIENCE:
+        _, tasks = await asyncio.wait(tasks, timeout=10)
+        took, (queued, dropped) = time.time() - began, sockets(c)
+        print(f"{took:.0f} s: {dict(ends)}, {queued} MiB queued, {dropped} dropped")
+    assert thief.poll() is None, "the core was not taken"
+    thief.kill()
+    left = STAGES - ends["complete"] - ends["overloaded"]
+    for name, hosts, old in zip(("slow", "healthy"), (SLOW, HEALTHY), before):
+        new = await c.counters(hosts) - old
+        words = ("control", "handshakes", "coflows", "storm")
+        print(name, {k: v for k, v in new.items() if k.startswith(words)})
+    for daemon in c.daemons.values():
+        daemon.kill()
+    return left == 0, (
+        f"after {took:.0f} s, {left} of {STAGES} stages had neither completed nor been refused"
+    )
+
+
+with Fleet(len(HEALTHY)) as c:
+    c.timeout_ms = 15_000 if "--short-timeout" in sys.argv else 60_000
+    c.boot(gbps=0.4)
+    c.join(len(SLOW), 0.4)
+    result = asyncio.run(main(c))
+finish(*result)
