@@ -54,6 +54,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [sealing.md](sealing.md) | The handshake and the envelope |
 | | [passes.md](passes.md) | What a byte costs, and which passes can go |
 | | [versions.md](versions.md) | Releases and keys that change one host at a time |
+| | [release-0.8.0.md](release-0.8.0.md) | Why 0.8.0 stops every daemon, what each changed record of format 5 now means, and how formats are pinned |
 | | [one-stop.md](one-stop.md) | Version 5, what went with 0.5.0, and retired copies |
 | | [engine-threads.md](engine-threads.md) | The first threads and their bottlenecks |
 | | [turns.md](turns.md) | Which thread takes a short stage's turns. Hand-offs are 6% of its CPU |
