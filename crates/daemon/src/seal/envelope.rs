@@ -156,7 +156,7 @@ mod tests {
             session: 0x1112_1314,
             counter: 0x2122_2324,
         };
-        assert_eq!(hex::encode(header.encode()), "0201040305931413121124232221");
+        assert_eq!(hex::encode(header.encode()), "0201040306931413121124232221");
         let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
         let hello = Header {
@@ -165,7 +165,7 @@ mod tests {
             counter: 0,
             ..header
         };
-        assert_eq!(hex::encode(hello.encode()), "0201040305911413121106050000");
+        assert_eq!(hex::encode(hello.encode()), "0201040306911413121106050000");
         let datagram = [&hello.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(hello));
         assert_eq!(

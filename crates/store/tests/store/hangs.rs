@@ -86,12 +86,13 @@ fn a_disk_whose_reads_take_longer_than_the_patience_can_be_read() {
 
 #[test]
 fn a_copy_on_a_disk_that_is_offline_is_to_be_fetched_again() {
-    let (host, disks, flows) = start();
-    disks[0].state().errno = Some(Errno::NODEV);
-    disks[0].state().dead = true;
-    assert!(is_damaged(&host, flows[0]));
-    disks[0].state().errno = Some(Errno::MFILE);
-    assert!(!is_damaged(&host, flows[0]));
+    for (errno, is_gone) in [(Errno::NODEV, true), (Errno::MFILE, false)] {
+        // Only a store's first read meets the error, since the disk is then taken out of use.
+        let (host, disks, flows) = start();
+        disks[0].state().errno = Some(errno);
+        disks[0].state().dead = true;
+        assert_eq!(is_damaged(&host, flows[0]), is_gone, "{errno}");
+    }
 }
 
 #[test]
