@@ -1,5 +1,6 @@
 """A read over TCP passes on no flow that was changed on its way."""
 
+import asyncio
 import http.server
 import random
 import struct
@@ -8,7 +9,15 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
-from tagflow import Client, DamagedError, FlowRange, new_id
+from tagflow import (
+    AsyncClient,
+    Client,
+    DamagedError,
+    Flow,
+    FlowRange,
+    TagflowError,
+    new_id,
+)
 from tagflow._crc32c import crc32c
 
 DATA = random.Random(1).randbytes(3 << 19)
@@ -33,18 +42,21 @@ def test_the_checksum_is_crc32c() -> None:
 
 
 @contextmanager
-def answering(*answers: tuple[int, bytes]) -> Iterator[Client]:
-    """Each answer is the length that a read is promised, and the body that it gets."""
+def answering(*answers: tuple) -> Iterator[Client]:
+    """Each answer is the length that a read is promised, the body that it gets, and any more headers."""
     left = list(answers)
 
     class Daemon(http.server.BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            is_read = "/flows/" in self.path or self.path.endswith("/read")
-            length, body = left.pop(0) if is_read else (2, b"{}")
+            is_read = "/flows/" in self.path or self.command == "POST"
+            length, body, *headers = left.pop(0) if is_read else (2, b"{}")
             self.send_response(200)
             self.send_header("Content-Length", str(length))
             self.send_header("Tagflow-Crc32c", str(crc32c(DATA)))
+            self.send_header("Tagflow-Lease", "none")
+            for header in headers:
+                self.send_header(*header)
             self.end_headers()
             self.wfile.write(body)
 
@@ -89,3 +101,62 @@ def test_many_flows_are_checked_with_their_names() -> None:
     for place in 3, 7, 15, 16, 24:
         with pytest.raises(DamagedError):
             read(flipped(frame, place))
+
+
+def frames(*indexes: int) -> bytes:
+    head = struct.Struct(">IIQI")
+    return b"".join(head.pack(0, it, 1, crc32c(b"x")) + b"x" for it in indexes)
+
+
+def test_a_byte_after_the_last_frame_is_damage() -> None:
+    body = frames(0) + b"!"
+    with answering((len(body), body)) as client, pytest.raises(DamagedError):
+        next(client.read_many(new_id(), FlowRange(0)))
+    for count in "0", "1", "?":
+        answer = len(body), body, ("Tagflow-Frames", count)
+        with answering(answer) as client, pytest.raises(DamagedError):
+            next(client.read_partitions(new_id(), 0))
+
+
+@pytest.mark.parametrize(
+    "due, left, whole", [(3, 2, True), (3, 1, False), (2, 2, False)]
+)
+def test_partitions_resume_only_with_the_frames_that_were_left(
+    due, left, whole
+) -> None:
+    rest = frames(*range(3 - left, 3))
+    broken = len(frames(0, 1, 2)), frames(0), ("Tagflow-Frames", due)
+    with answering(broken, (len(rest), rest, ("Tagflow-Frames", left))) as client:
+        pieces = client.read_partitions(new_id(), 0)
+        if whole:
+            assert list(pieces) == [b"x"] * 3
+        else:
+            with pytest.raises(DamagedError, match="other senders"):
+                list(pieces)
+
+
+def test_a_read_that_has_raised_never_ends_as_if_whole() -> None:
+    body = frames(0, 7)
+    with answering((len(body), body)) as client:
+        flows = client.read_many(new_id(), FlowRange(0, 2))
+        assert next(flows) == b"x"
+        with pytest.raises(DamagedError):
+            next(flows)
+        for _ in range(2):
+            with pytest.raises(TagflowError, match="DamagedError has cut"):
+                list(flows)
+
+
+def test_nor_does_one_that_was_cancelled(cluster) -> None:
+    async def read(client: AsyncClient, coflow: str) -> None:
+        flows = client.read_many(coflow, FlowRange(0))
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(anext(flows), 0.2)
+        with pytest.raises(TagflowError, match="CancelledError has cut"):
+            await anext(flows, None)
+
+    client = cluster.client(0)
+    late = Flow(0, 0, cluster.root / "never", late=True)
+    coflow = client.submit(client.new_id(), [late]).id
+    asyncio.run(read(AsyncClient(client), coflow))
+    client.release(coflow)

@@ -39,6 +39,14 @@ impl Awaited {
         }
     }
 
+    pub fn left(&self) -> u64 {
+        match self {
+            Self::InOrder(flows) => flows.len() as u64,
+            Self::AnyOrder(counts) => counts.values().copied().map(u64::from).sum(),
+            Self::Rising { left, .. } => *left,
+        }
+    }
+
     /// Returns whether this flow may come next.
     pub fn take(&mut self, flow: FlowId) -> bool {
         match self {

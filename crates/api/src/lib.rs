@@ -17,6 +17,7 @@ mod membership;
 mod read;
 mod reroute;
 mod status;
+pub mod subject;
 
 use std::fmt::{self, Write};
 

@@ -9,6 +9,7 @@ use crate::awaited::Awaited;
 use crate::frame::Header;
 use crate::{
     CRC32C_HEADER, DIGEST_HEADER, Digest, Endpoint, Error, FlowId, Problem, SKIPPED_CRC32C_HEADER,
+    subject,
 };
 
 /// A flow's CRC-32C and digest.
@@ -21,16 +22,32 @@ pub(crate) struct Body {
     /// What an unfinished call has so far. It goes before `pending`.
     gathered: Vec<u8>,
     pending: Bytes,
+    /// After an error, the library reports an orderly end.
+    is_broken: bool,
 }
 
 impl Body {
-    pub(crate) fn new(response: reqwest::Response, endpoint: Endpoint) -> Self {
-        Self {
+    /// `asked` is the [`subject`] of the request.
+    pub(crate) fn new(
+        response: reqwest::Response,
+        endpoint: Endpoint,
+        asked: &str,
+    ) -> Result<Self, Error> {
+        let answered = response.headers().get(subject::HEADER);
+        if answered.is_some_and(|it| it != asked) {
+            return Err(damaged("the daemon has answered another request"));
+        }
+        Ok(Self {
             response,
             endpoint,
             gathered: Vec::new(),
             pending: Bytes::new(),
-        }
+            is_broken: false,
+        })
+    }
+
+    fn cut_short(&self) -> Error {
+        (self.endpoint).unreachable(&std::io::Error::other("the read was cut short"))
     }
 
     /// The next piece of the `left` bytes that must still come.
@@ -44,9 +61,7 @@ impl Body {
     /// From one byte up to `most`.
     async fn next(&mut self, most: u64) -> Result<Bytes, Error> {
         if !self.fill().await? {
-            return Err(self
-                .endpoint
-                .unreachable(&std::io::Error::other("the read was cut short")));
+            return Err(self.cut_short());
         }
         let length = most.min(self.pending.len() as u64);
         Ok(self.pending.split_to(length as usize))
@@ -57,8 +72,12 @@ impl Body {
         while self.pending.is_empty() {
             match self.response.chunk().await {
                 Ok(Some(chunk)) => self.pending = chunk,
+                Ok(None) if self.is_broken => return Err(self.cut_short()),
                 Ok(None) => return Ok(false),
-                Err(error) => return Err(self.endpoint.unreachable(&error)),
+                Err(error) => {
+                    self.is_broken = true;
+                    return Err(self.endpoint.unreachable(&error));
+                }
             }
         }
         Ok(true)
@@ -239,15 +258,24 @@ impl FlowsReader {
         self.current.position
     }
 
+    /// How many flows have yet to begin. If a read of partitions is resumed and has another number
+    /// left, its batches have changed, and `skip` has left out the wrong frames.
+    pub fn flows_left(&self) -> u64 {
+        self.awaited.left()
+    }
+
     /// Skips what is left of the current flow, and returns the next one's name and length.
+    /// Only `None` shows that the answer was whole.
     pub async fn next_flow(&mut self) -> Result<Option<(FlowId, u64)>, Error> {
         while self.chunk().await?.is_some() {}
         if self.failed {
             return Err(self.failure().await);
         } else if self.awaited.is_empty() {
-            // Reaching the end of the body lets the connection be used again.
-            self.body.rest().await?;
-            return Ok(None);
+            // No checksum covers the count of frames.
+            return match self.body.fill().await? {
+                true => Err(damaged("bytes came after the last flow")),
+                false => Ok(None),
+            };
         }
         let length = Header::BYTES + self.sums_bytes;
         let mut head = self.body.exactly(length as u64).await?;

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, TypeVar
 
 from ._client import Client
 from ._deadline import INTERRUPTER, Interrupter
+from ._items import AsyncItems
 
 if TYPE_CHECKING:
     from typing import Self
@@ -87,8 +88,13 @@ def _iterated(
             finally:
                 await call.end_with(items.close)
 
-    functools.update_wrapper(iterated, method)
-    return iterated
+    def guarded(
+        self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs
+    ) -> AsyncGenerator[T, None]:
+        return AsyncItems(iterated(self, *args, **kwargs))
+
+    functools.update_wrapper(guarded, method)
+    return guarded
 
 
 class AsyncClient:

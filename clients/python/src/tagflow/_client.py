@@ -17,6 +17,7 @@ from . import _binding, _buffers, _hold, _http, _retry
 from ._deadline import Deadline
 from ._errors import CoflowFailedError, RefusedError
 from ._http import coflow_path
+from ._items import staying_failed
 from ._read import B, CallersBuffer, LastChunk, Read, WholeBytes
 from ._types import (
     BatchEvent,
@@ -245,6 +246,7 @@ class Client:
         """Deletes a batch of an independent coflow, which goes on without it."""
         return self._status("DELETE", coflow, f"/batches/{batch}", timeout)
 
+    @staying_failed
     def follow(
         self, coflow: str, *, timeout: float = math.inf
     ) -> Generator[BatchEvent, None, None]:
@@ -364,6 +366,7 @@ class Client:
         peers = self._call("GET", f"/v1/hosts{query}", timeout)
         return {peer["host"]: peer["address"] for peer in peers}
 
+    @staying_failed
     def coflows(self, *, timeout: float = math.inf) -> Generator[Held, None, None]:
         """The unreleased coflows that this host holds, oldest first. For operators."""
         path = "/v1/coflows"
@@ -406,6 +409,7 @@ class Client:
         _, length = read.whole(batch, index, functools.partial(CallersBuffer, buffer))
         return length
 
+    @staying_failed
     def stream(
         self,
         coflow: str,
@@ -424,6 +428,7 @@ class Client:
             chunks = ((sink.result(), last) for sink, last in parts if sink.result())
             yield from _hold.leased(read, chunks, is_saved=lambda: True)
 
+    @staying_failed
     def read_many(
         self,
         coflow: str,
@@ -435,6 +440,7 @@ class Client:
         read = Read(self._daemon, coflow, anywhere, timeout)
         yield from self._leased(read, read.flows(ranges, WholeBytes))
 
+    @staying_failed
     def read_partitions(
         self,
         coflow: str,
@@ -450,12 +456,9 @@ class Client:
         Without `batches`, it waits until the coflow's batches are final, and reads them all.
         """
         read = Read(self._daemon, coflow, anywhere, timeout)
-        request = {
-            "first": first,
-            "end": operator.index(first) + 1 if end is None else end,
-            "batches": None if batches is None else list(batches),
-        }
-        yield from self._leased(read, read.partitions(request))
+        end = operator.index(first) + 1 if end is None else end
+        listed = None if batches is None else list(batches)
+        yield from self._leased(read, read.partitions(first, end, listed))
 
     def _leased(
         self, read: Read, items: Generator[tuple[bytes, bool], None, None]

@@ -1,9 +1,11 @@
 """Reads that check their bytes, and resume where a connection broke."""
 
 import io
+import operator
 import struct
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from http.client import HTTPResponse
+import uuid
+from collections.abc import Callable, Generator, Iterator, Sequence
+from http.client import HTTPResponse, IncompleteRead
 from typing import TYPE_CHECKING, Generic, Protocol, TypeVar
 
 from . import _buffers, _http
@@ -123,8 +125,8 @@ class Read:
             path = f"{flow}?offset={offset}{version}{reach}"
             try:
                 with self.daemon.exchange("GET", path, None, self.deadline) as response:
-                    self.lease = _lease(response)
-                    end = offset + int(response.headers["Content-Length"])
+                    self._begin(response, batch, index, offset)
+                    end = offset + _number(response, "Content-Length")
                     expected = response.headers.get("Tagflow-Crc32c", "")
                     digest = response.headers["Tagflow-Digest"]
                     # A read that starts afresh may find another version, of another length.
@@ -158,12 +160,12 @@ class Read:
                 with self.daemon.exchange(
                     "POST", path, body, self.deadline
                 ) as response:
-                    self.lease = _lease(response)
+                    self._begin(response)
                     for name in _names(rest):
-                        yield (
-                            self._frame(response, name.__eq__, new_sink)[1],
-                            done + 1 == total,
-                        )
+                        _, flow = self._frame(response, name.__eq__, new_sink)
+                        if is_last := done + 1 == total:
+                            _expect_end(response)
+                        yield flow, is_last
                         done += 1
                         self._progressed()
             except TagflowError as error:
@@ -174,37 +176,53 @@ class Read:
                 ):
                     # Only a read of one flow resumes inside it, and each try may break.
                     # Nor need one host have all the flows.
-                    flow = next(_after(ranges, done))
+                    due = next(_after(ranges, done))
                     yield (
-                        self.whole(flow.batch, flow.index, new_sink),
+                        self.whole(due.batch, due.index, new_sink),
                         done + 1 == total,
                     )
                     done += 1
 
     def partitions(
-        self, request: Mapping[str, object]
+        self, first: int, end: int, batches: list[int] | None
     ) -> Generator[tuple[bytes, bool], None, None]:
         """Gives each flow's part of a range of partitions, and whether it is the last."""
-        done, last = 0, (-1, -1)
+        done, total, last = 0, 0, (-1, -1)
         path = _http.coflow_path(self.coflow, "/partitions")
+        request = {"first": first, "end": end, "batches": batches, "checksums": True}
         while True:
-            body = _http.encode(
-                {**request, "skip": done, "checksums": True, "anywhere": self._anywhere}
-            )
+            body = _http.encode(request | {"skip": done, "anywhere": self._anywhere})
             try:
                 with self.daemon.exchange(
                     "POST", path, body, self.deadline
                 ) as response:
-                    self.lease = _lease(response)
-                    total = done + int(response.headers["Tagflow-Frames"])
+                    self._begin(response, first, end, done, _summed(batches))
+                    frames = done + _number(response, "Tagflow-Frames")
+                    # A batch may have been withdrawn, and `skip` then leaves out a frame that has not come.
+                    if done and frames != total:
+                        raise DamagedError(
+                            "the partitions have other senders than the read began with"
+                        )
+                    if not (total := frames):
+                        _expect_end(response)
                     while done < total:
-                        last, data = self._frame(response, last.__lt__, WholeBytes)
-                        done += 1
+                        name, data = self._frame(response, last.__lt__, WholeBytes)
+                        if done + 1 == total:
+                            _expect_end(response)
+                        done, last = done + 1, name
                         yield data, done == total
                         self._progressed()
                     return
             except TagflowError as error:
                 self._recover(error)
+
+    def _begin(self, response: HTTPResponse, *asked: int | str) -> None:
+        """No checksum covers a request, and another flow's bytes come under their own."""
+        words = (it if isinstance(it, str) else operator.index(it) for it in asked)
+        subject = " ".join(map(str, [uuid.UUID(self.coflow), *words]))
+        if response.headers.get("Tagflow-Subject", subject) != subject:
+            raise DamagedError("the daemon has answered another request")
+        self.lease = response.headers.get("Tagflow-Lease", "deletes")
 
     def _frame(
         self,
@@ -268,5 +286,21 @@ def _names(ranges: Sequence[FlowRange]) -> Iterator[tuple[int, int]]:
             yield flows.batch, flows.index + step * flows.stride
 
 
-def _lease(response: HTTPResponse) -> str:
-    return response.headers.get("Tagflow-Lease", "deletes")
+def _summed(batches: list[int] | None) -> int | str:
+    if batches is None:
+        return "all"
+    return crc32c(struct.pack(f">{len(batches)}I", *batches))
+
+
+def _number(response: HTTPResponse, header: str) -> int:
+    if not (text := response.headers.get(header, "")).isdecimal():
+        raise DamagedError(f"the answer has no number in {header}")
+    return int(text)
+
+
+def _expect_end(response: HTTPResponse) -> None:
+    """No checksum covers the count of frames."""
+    if response.read(1):
+        raise DamagedError("bytes came after the last flow")
+    if response.length:
+        raise IncompleteRead(b"")

@@ -39,7 +39,7 @@ impl Client {
     async fn read_flow(
         &self,
         id: CoflowId,
-        FlowId { batch, index }: FlowId,
+        flow @ FlowId { batch, index }: FlowId,
         offset: u64,
         resumed: Option<Position>,
     ) -> Result<FlowReader, Error> {
@@ -48,7 +48,8 @@ impl Client {
         let path =
             format!("/v1/coflows/{id}/flows/{batch}/{index}?offset={offset}{condition}{reach}");
         let response = self.send(Method::GET, &path, None).await?;
-        let body = Body::new(response, self.endpoint.clone());
+        let asked = subject::of_flow(id, flow, offset);
+        let body = Body::new(response, self.endpoint.clone(), &asked)?;
         FlowReader::new(body, offset, resumed.map(|it| it.crc32c_so_far))
     }
 
@@ -81,14 +82,15 @@ impl Client {
             )
             .await?;
         Ok(FlowsReader::new(
-            Body::new(response, self.endpoint.clone()),
+            Body::new(response, self.endpoint.clone(), &subject::of_flows(id))?,
             Awaited::new(request),
             self.checksums,
         ))
     }
 
     /// Reads a range of partitions from every sender, as one frame for each flow that has any of them. To go on
-    /// after a break, repeat it with the number of whole frames as `skip`. The client decides on checksums.
+    /// after a break, repeat it with the number of whole frames as `skip`, and compare [`FlowsReader::flows_left`].
+    /// The client decides on checksums.
     pub async fn read_partitions(
         &self,
         id: CoflowId,
@@ -106,6 +108,8 @@ impl Client {
                 json(request),
             )
             .await?;
-        FlowsReader::of_partitions(Body::new(response, self.endpoint.clone()), self.checksums)
+        let asked = subject::of_partitions(id, request);
+        let body = Body::new(response, self.endpoint.clone(), &asked)?;
+        FlowsReader::of_partitions(body, self.checksums)
     }
 }

@@ -28,6 +28,7 @@ pub async fn save(
     let mut copying = Copying {
         id,
         request,
+        frames: 0,
         written: 0,
         crc32c: 0,
         so_far: Digest::new(Crc32Iscsi),
@@ -49,6 +50,8 @@ struct Copying {
     id: CoflowId,
     /// It skips the frames that have been written whole.
     request: PartitionRequest,
+    /// How many the read has in all.
+    frames: u64,
     /// How much of the next has been, and the checksum that it came with.
     written: u64,
     crc32c: u32,
@@ -95,6 +98,12 @@ impl Copying {
     }
 
     async fn copy(&mut self, mut reader: FlowsReader, output: &mut impl Write) -> Result<()> {
+        let frames = u64::from(self.request.skip) + reader.flows_left();
+        let is_fresh = (self.request.skip, self.written) == (0, 0);
+        ensure!(
+            std::mem::replace(&mut self.frames, frames) == frames || is_fresh,
+            "the partitions have other senders than the read began with"
+        );
         while let Some((flow, length)) = reader.next_flow().await? {
             self.holder.hold(flow);
             let before = std::mem::replace(&mut self.crc32c, reader.position().crc32c);

@@ -176,6 +176,32 @@ fn a_reader_that_fails_or_is_dropped_loses_no_byte() {
 }
 
 #[test]
+fn a_read_with_bytes_left_over_or_a_broken_end_never_ends_as_whole() {
+    for left_over in ["!", ""] {
+        let dir = tempfile::tempdir().unwrap();
+        let socket = dir.path().join("api.sock");
+        let listener = UnixListener::bind(&socket).unwrap();
+        thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            assert!(stream.read(&mut [0; 4_096]).unwrap() > 0);
+            let (flow, length) = (FIRST, 0);
+            let head = b"HTTP/1.1 200 OK\r\nContent-Length: 37\r\n\r\n";
+            let header = Header { flow, length }.encode();
+            let answer = [&head[..], &header, &[0; 20], left_over.as_bytes()];
+            stream.write_all(&answer.concat()).unwrap();
+        });
+        block_on(async {
+            let (client, flows) = (Client::unix(socket), [FlowRange::single(FIRST)]);
+            let mut reader = client.read_many(new_id(), &flows).await.unwrap();
+            assert_eq!(reader.next_flow().await.unwrap(), Some((FIRST, 0)));
+            for _ in 0..3 {
+                assert!(reader.next_flow().await.is_err());
+            }
+        });
+    }
+}
+
+#[test]
 fn any_order_gives_each_flow_once_as_it_is_saved() {
     const LATE: u32 = 1_100;
     const ALL: u32 = 3_000;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
-use tagflow_api::{Code, CoflowId, FRAMES_HEADER, FlowId, FlowRange, PartitionRequest, limits};
+use tagflow_api::{
+    Code, CoflowId, FRAMES_HEADER, FlowId, FlowRange, PartitionRequest, limits, subject,
+};
 use tagflow_protocol::request::{self, Call, Column, PartitionQuery};
 use tagflow_store::Span;
 
@@ -40,7 +42,8 @@ type Flows = Vec<(FlowId, Range<u32>)>;
     request_body = PartitionRequest,
     responses((status = 200, description = "Framed partitions", body = Octets,
         content_type = "application/octet-stream",
-        headers(("Tagflow-Frames" = u32, description = "How many frames the answer has")))))]
+        headers(("Tagflow-Frames" = u32, description = "How many frames the answer has"),
+            ("Tagflow-Subject" = String, description = "The ID, `first`, `end`, `skip` and batches that were asked for")))))]
 pub async fn read_partitions(
     State(app): State<App>,
     Known(caller): Known,
@@ -55,6 +58,7 @@ pub async fn read_partitions(
     let named = app
         .bodies
         .keep(client, request.batches.as_deref().map_or(0, size_of_val))?;
+    let subject = subject::of_partitions(id, &request);
     let query = PartitionQuery {
         partitions: wanted.clone(),
         batches: request.batches,
@@ -110,6 +114,7 @@ pub async fn read_partitions(
     Ok((
         [OCTETS],
         [(FRAMES_HEADER, frames)],
+        [(subject::HEADER, subject)],
         reading.lease_header(),
         body,
     )
