@@ -5,6 +5,7 @@ import errno
 import importlib
 import itertools
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -23,6 +24,7 @@ import pytest
 import tagflow.dask
 from tagflow import Client
 from test_client import PACKAGE
+from test_exact_frames import COLUMNS, check_frame, rows_of
 from test_exchange import files, without
 from test_hold import until
 
@@ -278,6 +280,22 @@ def test_dask_shuffles_by_itself_while_a_worker_has_no_daemon(cluster, client, e
     assert "no daemon answers" in event["fallback"]
 
 
+def test_a_daemon_that_is_cut_off_is_left_out_until_it_is_back(cluster, client, events):
+    @contextmanager
+    def cut():
+        cluster.run("partition", 2)
+        try:
+            yield
+            until(lambda: None in hosts(client))
+        finally:
+            cluster.run("heal")
+
+    disturbed(client, "map", cut)
+    assert any("fallback" in event for event in events())
+    until(lambda: hosts(client) == {1, 2, 3})
+    until(lambda: all(len(Client(host=n).hosts(available=True)) == 4 for n in range(4)))
+
+
 def test_a_map_on_a_full_disk_has_another_shuffles_copies_freed(client, events):
     go = distributed.Event()
 
@@ -368,15 +386,41 @@ def test_nulls_from_objects_become_nan(client, events, objects):
 
 
 @pytest.mark.parametrize("later", [2**60 + 1, Decimal("12345678901234567.89")])
-def test_a_column_that_cannot_be_joined_fails_its_query_and_blames_no_transport(
-    client, events, later
-):
+def test_a_column_that_floats_would_round_is_of_objects(client, events, later):
     def part(number):
         return pd.DataFrame({"key": [0], "amount": later if number else 0.5})
 
     with dask.config.set({"dataframe.convert-string": False}):
         parts = dd.from_map(part, range(2), meta=part(0), enforce_metadata=False)
-        with pytest.raises(RuntimeError) as failure:
-            client.compute(parts.shuffle("key")).result(120)
-    assert "column 'amount' as double and" in str(failure.value.__cause__)
+        [got] = filter(len, partitions(client, parts.shuffle("key")))
+    assert list(got.amount) == [0.5, later]
+    assert ["coflow" in event for event in events()] == [True]
+
+
+def test_orders_that_contradict_fail_their_query_and_blame_no_transport(client, events):
+    def part(number):
+        sizes = pd.Categorical(["s"], ["s", "m"][:: 1 - 2 * number], ordered=True)
+        return pd.DataFrame({"key": [0], "size": sizes})
+
+    parts = dd.from_map(part, range(2), meta=part(0), enforce_metadata=False)
+    with pytest.raises(RuntimeError) as failure:
+        client.compute(parts.shuffle("key")).result(120)
+    assert "column 'size' in orders that contradict" in str(failure.value.__cause__)
+    assert ["coflow" in event for event in events()] == [True]
+
+
+def test_columns_of_every_type_come_back_as_they_were(client, events):
+    # Dask refuses these two before any shuffle.
+    taken = (
+        it for it in COLUMNS if not str(it.dtype).startswith(("complex", "Sparse"))
+    )
+    columns = {f"c{n}": rows_of(random.Random(n), it, 60) for n, it in enumerate(taken)}
+    given = pd.DataFrame(columns).assign(id=range(60))
+    with dask.config.set({"dataframe.convert-string": False}):
+        slices = [given[first : first + 20] for first in (0, 20, 40)]
+        maps = dd.from_delayed(client.scatter(slices, hash=False), meta=given[:0])
+        got = partitions(client, maps.shuffle("id"))
+    assert sum(map(len, got)) == len(given)
+    for part in got:
+        check_frame(part, given.iloc[part.id])
     assert ["coflow" in event for event in events()] == [True]

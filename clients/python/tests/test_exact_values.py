@@ -1,7 +1,6 @@
 """No value is changed or dropped in silence, on its way from a map to a reducer."""
 
 import ctypes
-import datetime
 import io
 import itertools
 import random
@@ -13,7 +12,6 @@ import pyarrow as pa
 import pytest
 from tagflow import Client, Exchange, FlowRange, _buffers, _columns, _ipc
 from tagflow.arrow import split
-from tagflow.dask import _frames
 from test_exchange import files, without
 from test_hold import until
 
@@ -313,95 +311,3 @@ def test_the_shuffles_columns_are_found_though_their_host_is_lost(cluster):
 def test_split_keeps_rows_that_have_no_columns():
     rows = pa.table({"n": range(3)}).select([])
     assert list(map(len, split(rows, [1, 0, 1], 2))) == [1, 2]
-
-
-def through_dask(*frames, meta=None):
-    """What a reducer of the plug-in makes of these maps."""
-    meta = frames[0][:0] if meta is None else meta
-    pieces = [
-        _frames.split(it.assign(to=0), meta, "to", True, 1)[0][0] for it in frames
-    ]
-    return _frames.to_frame(_frames.join(pieces), meta)
-
-
-def frame(values, dtype=object):
-    return pd.DataFrame({"amount": pd.Series(values, dtype=dtype)})
-
-
-LONG = 2**60 + 1
-NUMBERS = [
-    *(frame([1], it) for it in ("int8", "Int32", "float32", "Float32")),
-    *(frame([LONG], it) for it in ("int64", "uint64", "int64[pyarrow]", "category")),
-    *(frame([LONG, None], it) for it in (object, "Int64", "UInt64")),
-    *(frame([0.1], it) for it in ("float64", "Float64", "float[pyarrow]")),
-    frame([2**24 + 1, None]),
-    frame([None]),
-    frame([Decimal("0.1")]),
-    frame([Decimal("0.1")], pd.ArrowDtype(pa.decimal128(2, 1))),
-]
-
-
-def test_dask_changes_no_number_whatever_its_pieces_and_meta_have():
-    def numbers(*frames):
-        return [
-            None if pd.isna(n) else Decimal(n)
-            for it in frames
-            for n in it.amount.astype(object)
-        ]
-
-    draw, kept = random.Random(1), 0
-    for first, second in itertools.product(NUMBERS, NUMBERS):
-        for meta in first, draw.choice(NUMBERS):
-            try:
-                got = through_dask(first, second, meta=meta[:0])
-            except ValueError as error:
-                assert "'amount'" in str(error)
-                assert not first is second is meta
-            else:
-                assert numbers(got) == numbers(first, second)
-                kept += 1
-    assert kept > 250
-
-
-def test_dask_keeps_long_integers_beside_nulls_in_an_index_or_a_list():
-    index = pd.Index([LONG, None], dtype="Int64", name="id")
-    given = frame([[LONG, None], [1]]).assign(pair=[{"a": LONG}, {"a": None}])
-    for rows in index, pd.MultiIndex.from_arrays([["a", "b"], index]):
-        got = through_dask(given.set_axis(rows))
-        pd.testing.assert_index_equal(got.index, rows)
-        assert list(map(list, got.amount)) == list(given.amount)
-        assert list(got.pair) == list(given.pair)
-
-
-@pytest.mark.parametrize(
-    "objects",
-    [
-        ["a", b"b"],
-        [["a"], [b"b"]],
-        [{"a": 1}, {"b": 2}],
-        [datetime.date(2020, 1, 1), pd.Timestamp("2020-01-01 05:00").to_pydatetime()],
-        [pd.Timestamp(0, tz="Asia/Tokyo"), pd.Timestamp(0)],
-        [pd.Timestamp(1, unit="ns")],
-    ],
-)
-def test_dask_refuses_objects_that_arrow_would_change(objects):
-    with pytest.raises(ValueError, match="'amount'"):
-        through_dask(frame(objects))
-    with pytest.raises(ValueError, match="'amount'"):
-        through_dask(*(frame([it]) for it in objects))
-
-
-def test_dask_takes_objects_that_arrow_keeps():
-    for objects in (
-        [b"a", bytearray(b"b"), None, np.nan],
-        [1, 0.5, np.float32(0.1), np.int8(2), pd.NA],
-        [(1, None), [2.5], None],
-        [np.array([0.5, np.nan]), np.zeros(0)],
-        [{"a": 1, "b": [{"c": "d"}]}, {"b": [], "a": None}, None],
-        [Decimal("1.5"), Decimal("NaN"), 3],
-        [datetime.date(1, 1, 1), pd.NaT],
-        [pd.Timestamp("9999-01-01").to_pydatetime(), None],
-        [datetime.time(1, 2, 3, 4)],
-        [True, None],
-    ):
-        assert len(through_dask(frame(objects))) == len(objects)

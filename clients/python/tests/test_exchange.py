@@ -50,6 +50,7 @@ def without(cluster, host):
         yield
     finally:
         cluster.run("restart", host)
+        until(lambda: host in Client().hosts(available=True))
 
 
 def test_the_pages_programs_run_as_written(cluster):
@@ -185,6 +186,17 @@ def test_finish_names_the_maps_of_a_lost_host(cluster):
             assert lost.value.maps == [1]
             shuffle.finish([*written, shuffle.write(1, pieces(1, 1))])
             check(shuffle, pieces(0), pieces(1, 1))
+
+
+def test_so_it_does_if_the_host_has_only_just_died(cluster):
+    with Exchange(1, 4, hosts=range(4)) as shuffle:
+        written = [shuffle.via(Client(host=3)).write(0, pieces(0))]
+        until(lambda: Client().status(shuffle.coflow).flows_saved == 4)
+        with without(cluster, 3):
+            with pytest.raises(MapsLostError):
+                shuffle.finish(written)
+            shuffle.finish([shuffle.write(0, pieces(0, 1))])
+            check(shuffle, pieces(0, 1))
 
 
 def test_run_goes_on_without_a_host_that_mapped_and_was_to_reduce(cluster):

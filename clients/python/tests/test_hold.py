@@ -90,17 +90,18 @@ def test_a_reader_that_the_daemon_cannot_see_holds_by_a_connection(
     client, coflow, threads = (
         cluster.client(1),
         leased(cluster),
-        threading.active_count(),
+        set(threading.enumerate()),
     )
     # That is how a client behind a proxy looks.
     monkeypatch.setattr(os, "getpid", lambda: 1)
     flows = client.read_many(coflow, FlowRange(0, 3))
-    assert next(flows) == DATA and threading.active_count() == threads + 1
+    assert next(flows) == DATA
+    [renewer] = set(threading.enumerate()) - threads
     cluster.run("restart", 1)
     time.sleep(3 * LEASE_SECONDS)
     assert coflow in held(cluster)
     assert list(flows) == [DATA] * 2
-    until(lambda: coflow not in held(cluster) and threading.active_count() <= threads)
+    until(lambda: coflow not in held(cluster) and not renewer.is_alive())
 
 
 def test_a_child_neither_ends_a_hold_nor_keeps_it() -> None:

@@ -1,73 +1,16 @@
 """`split` takes any table that Arrow can write, and a piece costs about as much as its own rows."""
 
-import io
 import random
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from tagflow import _ipc, _rows
+from draws import NESTS, drawn, written
+from tagflow import _exact, _ipc, _rows
 from tagflow.arrow import split
 
-
-def words(draw, count):
-    texts = [f"{draw.random()}"[: draw.choice([3, 30])] for _ in range(count)]
-    return [None if draw.random() < 0.2 else it for it in texts]
-
-
-def drawn(draw, shape, count):
-    """An array whose type is given by the list `shape`, and which is a slice at every depth."""
-    skip, (outer, *inner) = draw.randrange(3), shape
-    rows = count + skip
-    if not inner:
-        return pa.array(words(draw, rows), outer)[skip:]
-    mask = pa.array([draw.random() < 0.2 for _ in range(rows)], pa.bool_())
-    sizes = np.array([draw.randrange(3) for _ in range(rows)], int)
-    ends = np.concatenate([[0], np.cumsum(sizes)])
-    values = drawn(draw, inner, 2 * rows + 1)
-    codes = pa.array(sizes % 2, pa.int8())
-    match outer:
-        case pa.ListArray | pa.LargeListArray:
-            whole = outer.from_arrays(ends, values, mask=mask)
-        case pa.ListViewArray | pa.LargeListViewArray:
-            starts = [draw.randrange(2 * rows - 1) for _ in range(rows)]
-            whole = outer.from_arrays(starts, sizes, values, mask=mask)
-        case pa.FixedSizeListArray:
-            whole = outer.from_arrays(values[1:], 2, mask=mask)
-        case pa.MapArray:
-            whole = outer.from_arrays(ends, np.arange(len(values)), values, mask=mask)
-        case pa.StructArray:
-            whole = outer.from_arrays([sizes, values[:rows]], ["n", "x"], mask=mask)
-        case pa.RunEndEncodedArray:
-            whole = outer.from_arrays(np.cumsum(sizes + 1), values[:rows])[:rows]
-        case pa.DictionaryArray:
-            whole = outer.from_arrays(pa.array(ends[1:], mask=np.array(mask)), values)
-        case "sparse":
-            whole = pa.UnionArray.from_sparse(codes, [pa.array(sizes), values[:rows]])
-        case "dense":
-            places = pa.array(range(rows), pa.int32())
-            whole = pa.UnionArray.from_dense(codes, places, [pa.array(sizes), values])
-        case "extension":
-            kind = pa.opaque(values.type, "kind", "maker")
-            whole = pa.ExtensionArray.from_storage(kind, values[:rows])
-    return whole[skip:]
-
-
 LEAVES = [pa.string(), pa.string_view(), pa.binary_view()]
-NESTS = [
-    *(pa.ListArray, pa.LargeListArray, pa.ListViewArray, pa.LargeListViewArray),
-    *(pa.FixedSizeListArray, pa.MapArray, pa.StructArray, "sparse", "dense"),
-    *(pa.RunEndEncodedArray, pa.DictionaryArray, "extension"),
-]
-
-
-def written(tables):
-    """Each table as a piece."""
-    file = io.BytesIO()
-    sizes = list(_ipc.write(file, tables))
-    file.seek(0)
-    return [bytearray(file.read(size)) for size in sizes]
 
 
 def tables(seed, count, rows):
@@ -78,7 +21,8 @@ def tables(seed, count, rows):
             drawn(draw, shape, draw.choice(rows)) for _ in range(draw.randint(1, 3))
         ]
         column = pa.chunked_array(chunks)
-        yield pa.table({"value": column, "row": np.arange(len(column))})
+        if _exact.is_exact(column.type):
+            yield pa.table({"value": column, "row": np.arange(len(column))})
 
 
 def test_rows_of_any_type_reach_their_partitions_in_order():
@@ -115,21 +59,23 @@ def test_a_trimmed_piece_has_the_same_rows_and_types(monkeypatch):
             [got] = _ipc.decode(written([piece]))
             got.validate(full=True)
             assert got.to_pylist() == piece.to_pylist()
-            # Arrow's format has no dictionary of an extension type.
-            assert got.schema == pa.ipc.read_schema(piece.schema.serialize())
+            assert got.schema == piece.schema
 
 
 @pytest.mark.parametrize("outer", [None, *NESTS])
 @pytest.mark.parametrize(
     "inner",
     [
-        [pa.DictionaryArray, pa.string()],
-        [pa.ListViewArray, pa.string()],
+        ["Dictionary", pa.string()],
+        ["ListView", pa.string()],
         [pa.string_view()],
     ],
 )
 def test_a_piece_costs_about_as_much_as_its_rows(outer, inner):
-    shape = [outer, *inner] if outer else inner
+    # Arrow cannot read a dictionary of a dictionary.
+    shape = (
+        inner if outer is None or outer == inner[0] == "Dictionary" else [outer, *inner]
+    )
     table = pa.table({"value": drawn(random.Random(1), shape, 2000)})
     [whole], [framing] = written([table]), written([table[:0]])
     for pieces in (

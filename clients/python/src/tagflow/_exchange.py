@@ -250,7 +250,9 @@ class Exchange:
                 stocks = self._client.inventory(self.coflow, timeout=deadline.left)
                 missing = {flows.batch for it in stocks for flows in it.missing}
                 raise MapsLostError(sorted(missing or self._parked_at or senders))
-            if _trial.silent_hosts(status):
+            if _trial.silent_hosts(status) or (
+                status.state == "open" and not self._receivers_answer(deadline)
+            ):
                 # A seal now could complete on a dead receiver's word, and no map can be run again after that.
                 time.sleep(_PAUSE_SECONDS)
                 status = self._unless_failed(deadline)
@@ -335,6 +337,15 @@ class Exchange:
             return Written(files.map, host)
         return Written(files.map, spool.host)
 
+    def _receivers_answer(self, deadline: Deadline) -> bool:
+        """A status shows a death only a second later. An inventory can be long, so it is the second choice."""
+        client = self._client
+        answer = _trial.ask(client, self.coflow, set(self.hosts), 0, deadline)
+        if isinstance(answer, Status) and not _trial.silent_hosts(answer):
+            return True
+        stocks = client.inventory(self.coflow, timeout=deadline.left)
+        return all(it.answered for it in stocks)
+
     def _mend(
         self, status: Status, senders: Mapping[int, int | None], deadline: Deadline
     ) -> list[int]:
@@ -389,7 +400,12 @@ class Exchange:
         partition = within(partition, self.partitions, "partition")
         flows = [FlowRange(partition, batch=number) for number in range(self.maps)]
         client, deadline = self._client, Deadline(timeout)
-        with refetching(client, self.coflow, partition, self.maps, deadline):
+        with refetching(client, self.coflow, partition, self.maps, deadline) as status:
+            if status.flows != self.maps * self.partitions:
+                raise ValueError(
+                    f"the shuffle has {status.flows} pieces, and was opened here with "
+                    f"{self.maps} maps and {self.partitions} partitions"
+                )
             return client.read_many_into(
                 self.coflow,
                 *flows,

@@ -26,8 +26,8 @@ class MapFiles:
         self.data = directory / f"{map}-{secrets.token_hex(16)}"
         self.index = self.data.with_suffix(".index")
         ordered = _in_order(pieces, partitions)
-        # A generator may use a piece's memory again, so each is written before the next is made.
-        groups = [ordered] if isinstance(pieces, list | tuple | dict) else zip(ordered)
+        # A generator or a lazy mapping may use a piece's memory again, so each is written before the next is made.
+        groups = [ordered] if type(pieces) in (list, tuple, dict) else zip(ordered)
         with ExitStack() as unless_whole:
             unless_whole.callback(self.delete)
             with _synced(self.data) as file:
@@ -74,10 +74,10 @@ def _synced(path: Path) -> Iterator[BinaryIO]:
 def _in_order(pieces: Pieces, partitions: int) -> Iterator[Any]:
     if isinstance(pieces, Mapping):
         # A key that stands for an integer, as Arrow's do, need not equal it.
-        numbered = {within(p, partitions, "partition"): it for p, it in pieces.items()}
-        if len(numbered) != len(pieces):
+        given, keys = pieces, {within(it, partitions, "partition"): it for it in pieces}
+        if len(keys) != len(given):
             raise ValueError("a map gives two pieces for one partition")
-        pieces = [numbered.get(p, b"") for p in range(partitions)]
+        pieces = (given[keys[p]] if p in keys else b"" for p in range(partitions))
     count = 0
     for count, piece in enumerate(pieces, 1):
         if count > partitions:

@@ -12,7 +12,7 @@ from typing import BinaryIO
 
 import pyarrow as pa  # type: ignore[import-untyped]
 
-from . import _rows
+from . import _exact, _rows
 
 _SMALL_ROWS = 1 << 13
 _RUN_ROWS = 1 << 16
@@ -26,6 +26,7 @@ def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterat
     """Appends the pieces, and gives each one's size."""
     run: list[pa.Table] = []
     rows, schema, is_plain, shares_values = 0, None, False, False
+    subtle: list[int] = []
     for piece in tables:
         table = piece if isinstance(piece, pa.Table) else pa.Table.from_batches([piece])
         is_like = schema is not None and schema.equals(
@@ -33,8 +34,12 @@ def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterat
         )
         if not is_like:
             schema = table.schema
+            _exact.check_types(schema)
+            subtle = _exact.with_parameters(schema)
             shares_values = any(map(_rows.shares_values, schema.types))
-            is_plain = bool(schema) and not shares_values
+            is_plain = bool(schema) and not (shares_values or subtle)
+        for number in subtle:
+            _exact.check_chunks(table.field(number).name, table[number])
         is_small = is_plain and len(table) <= _SMALL_ROWS
         if run and not (is_like and is_small and rows < _RUN_ROWS):
             yield from _write_run(file, run)
@@ -52,9 +57,8 @@ def write(file: BinaryIO, tables: Iterable[pa.Table | pa.RecordBatch]) -> Iterat
 
 def _write_stream(sink: BinaryIO | pa.NativeFile, table: pa.Table) -> None:
     # With no options, the environment could choose an older format.
-    with pa.ipc.new_stream(
-        sink, table.schema, options=pa.ipc.IpcWriteOptions()
-    ) as stream:
+    options = pa.ipc.IpcWriteOptions(allow_64bit=True)
+    with pa.ipc.new_stream(sink, table.schema, options=options) as stream:
         stream.write_table(table)
 
 

@@ -16,17 +16,18 @@ _LOOK_SECONDS = 2.0
 @contextmanager
 def refetching(
     client: Client, coflow: str, partition: int | None, maps: int, deadline: Deadline
-) -> Iterator[None]:
-    """Waits for the verdict. Then, and until the block ends, it has the partition sent again if that is lost.
+) -> Iterator[Status]:
+    """Waits for the verdict, and gives it. Then, and until the block ends, it has the partition sent again if that is lost.
 
     With no partition, it does so for any.
     """
     is_over = threading.Event()
     refused: set[int] = set()
 
-    def look() -> None:
+    def look() -> Status:
         status = client.wait(coflow, timeout=deadline.left)
         _fetch_again(client, status, partition, maps, refused, deadline)
+        return status
 
     def keep_looking() -> None:
         while not is_over.wait(_LOOK_SECONDS):
@@ -34,10 +35,10 @@ def refetching(
             with suppress(TagflowError, TimeoutError):
                 look()
 
-    look()
+    verdict = look()
     threading.Thread(target=keep_looking, daemon=True).start()
     try:
-        yield
+        yield verdict
     finally:
         is_over.set()
 

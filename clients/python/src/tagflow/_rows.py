@@ -10,6 +10,8 @@ import numpy.typing as npt
 import pyarrow as pa  # type: ignore[import-untyped]
 from pyarrow import types
 
+from . import _exact
+
 Rows = npt.NDArray[np.intp]
 Take = Callable[[pa.Array, Rows], pa.Array]
 
@@ -41,11 +43,10 @@ def trim(table: pa.Table) -> pa.Table:
 
 def shares_values(kind: pa.DataType) -> bool:
     """Whether it has a dictionary or views, at any depth."""
-    if isinstance(kind, pa.BaseExtensionType):
-        return shares_values(kind.storage_type)
-    children = (kind.field(n).type for n in range(kind.num_fields))
-    is_shared = types.is_dictionary(kind) or str(kind) in _VIEWS or _is_list_view(kind)
-    return is_shared or any(map(shares_values, children))
+    return any(
+        types.is_dictionary(it) or str(it) in _VIEWS or _is_list_view(it)
+        for it in _exact.within(kind)
+    )
 
 
 def is_large(dictionary: pa.Array) -> bool:
@@ -149,4 +150,9 @@ def _rebuild_union(values: pa.UnionArray, rows: Rows, take: Take) -> pa.Array:
 def _array(
     kind: pa.DataType, count: int, buffers: list[pa.Buffer], children: list[pa.Array]
 ) -> pa.Array:
+    # Up to version 25, Arrow ends the process if a map's entries have such a buffer, even with no null.
+    if buffers[0] is not None:
+        valid = pa.Array.from_buffers(pa.bool_(), count, [None, buffers[0]])
+        if not valid.false_count:
+            buffers = [None, *buffers[1:]]
     return pa.Array.from_buffers(kind, count, buffers, children=children or None)

@@ -1,19 +1,31 @@
-"""Dataframes to Arrow and back, with the types that Dask's own shuffle gives."""
+"""Dataframes to pieces and back, with no value changed. See journal/exact-values-in-python.md.
 
-import json
-import re
+A piece has a field for each column, named by its place in `meta`, and then one for each level of the index.
+A field has the column as an Arrow array, or else as a pickle in its first row.
+"""
+
+import itertools
 from typing import Any
 
+import numpy as np
 import pandas as pd  # type: ignore[import-untyped]
 import pyarrow as pa  # type: ignore[import-untyped]
-from dask.dataframe.dispatch import (
-    from_pyarrow_table_dispatch,
-    to_pyarrow_table_dispatch,
-)
-from pandas.core.dtypes.cast import find_common_type  # type: ignore[import-untyped]
 
-from .. import _columns, arrow
-from . import _categories, _exact
+from .. import arrow
+from . import _arrays, _pickles
+from ._join import join
+from ._pickles import Pickles
+
+_LEVEL = "index"
+# In a field's metadata: it is pickled, or it has this type and not that of `meta`.
+_PICKLED, _TYPE = b"pickled", b"type"
+# In the schema's: the index's names, and the frame's `attrs`.
+_LABELS = b"labels"
+
+
+def has_categories(meta: pd.DataFrame) -> bool:
+    kinds = [*meta.dtypes, *(it.dtype for it in _levels(meta.index))]
+    return any(isinstance(kind, pd.CategoricalDtype) for kind in kinds)
 
 
 def split(
@@ -22,92 +34,135 @@ def split(
     column: str,
     drop_column: bool,
     partitions: int,
+    pickles: Pickles,
 ) -> tuple[list[pa.Table], pa.Table | None]:
-    """A table for each partition that `column` can name. If `meta` has categories, the large ones come apart."""
-    table = to_pyarrow_table_dispatch(frame, preserve_index=True)
-    _exact.check_objects(frame, table)
-    rest = table.drop_columns(column) if drop_column else table
-    rest, categories = (
-        _categories.detach(rest) if _categories.are_in(meta) else (rest, None)
-    )
-    return arrow.split(rest, frame[column].to_numpy(), partitions), categories
+    """A table for each partition that `column` can name. If `meta` has categories, a row with the large types too."""
+    numbers = frame[column].to_numpy()
+    if drop_column:
+        frame, meta = frame.drop(columns=column), meta.drop(columns=column)
+    places = np.arange(frame.shape[1])
+    if not frame.columns.equals(meta.columns):
+        places = meta.columns.get_indexer(frame.columns)
+    kinds = list(meta.dtypes)
+    parts = [(str(n), it, kinds[n]) for n, (_, it) in zip(places, frame.items())]
+    parts += [(_LEVEL, it, None) for it in _levels(frame.index)]
+    apart: dict[str, bytes] | None = {} if has_categories(meta) else None
+    order, cuts = arrow._sorting(numbers, len(frame), partitions)
+    fields, columns = [], []
+    for name, values, wanted in parts:
+        if _arrays.is_listed(values.dtype):
+            array = arrow._sorted(_chunked(_arrays.to_arrow(values)), numbers, order)
+            is_wanted = _arrays.is_same(values.dtype, wanted)
+            told = {} if is_wanted else {_TYPE: pickles.dump_type(values.dtype, apart)}
+        else:
+            array, told = _pickled(values, order, cuts, pickles), {_PICKLED: b""}
+        fields.append(pa.field(name, array.type, metadata=told))
+        columns.append(array)
+    labels = {_LABELS: pickles.dump((list(frame.index.names), frame.attrs))}
+    table = pa.Table.from_arrays(columns, schema=pa.schema(fields, labels))
+    return list(map(table.slice, *cuts)), _pickles.as_row(apart) if apart else None
 
 
-def to_frame(table: pa.Table, meta: pd.DataFrame) -> pd.DataFrame:
-    if not table.num_columns:
+def _levels(index: pd.Index) -> list[pd.Series]:
+    if not isinstance(index, pd.MultiIndex):
+        return [_arrays.series(index.array)]
+    # pandas' own way makes floats of integers beside nulls.
+    return [
+        join(
+            name, [_arrays.series(pd.Categorical.from_codes(codes, level))], level.dtype
+        )
+        if (codes < 0).any() and not isinstance(level, pd.CategoricalIndex)
+        else _arrays.series(index.get_level_values(number).array)
+        for number, (name, level, codes) in enumerate(
+            zip(index.names, index.levels, index.codes)
+        )
+    ]
+
+
+def _chunked(values: pa.Array | pa.ChunkedArray) -> pa.ChunkedArray:
+    return values if isinstance(values, pa.ChunkedArray) else pa.chunked_array([values])
+
+
+def _pickled(
+    values: pd.Series, order: Any, cuts: tuple[list[int], list[int]], pickles: Pickles
+) -> pa.Array:
+    array = values.to_numpy() if isinstance(values.dtype, np.dtype) else values.array
+    rows: list[bytes | None] = [None] * len(values)
+    for first, count in zip(*cuts):
+        if count:
+            rows[first] = pickles.dump(array.take(order[first : first + count]))
+    return pa.array(rows, pa.large_binary())
+
+
+def to_frame(
+    pieces: list[pa.Table], meta: pd.DataFrame, pickles: Pickles
+) -> pd.DataFrame:
+    runs = _runs(pieces)
+    if not runs:
         return meta.copy()
-    frame = _to_pandas(table, meta)
-    _exact.keep_digits(frame, table)
-    _exact.check_floats(frame, table)
-    changes = {}
-    for column, wanted in meta.dtypes.items():
-        both = frame[column].dtype, wanted
-        # `meta` may not know a column's categories.
-        if both[0] == wanted or all(
-            isinstance(kind, pd.CategoricalDtype) for kind in both
-        ):
-            continue
-        is_text = all(isinstance(kind, pd.StringDtype) for kind in both)
-        changes[column] = wanted if is_text else find_common_type(list(both))
-    if changes:
-        frame = frame.astype(changes)
-        _exact.check_floats(frame, table)
+    kinds = list(meta.dtypes)
+    columns: dict[int, list[pd.Series]] = {}
+    indexes: list[list[pd.Series]] = []
+    for run in runs:
+        indexes.append([])
+        for field, values in zip(run.schema, run.columns):
+            if field.name == _LEVEL:
+                indexes[-1].append(
+                    join(None, _unpacked(field, values, None, pickles), None)
+                )
+            else:
+                place = int(field.name)
+                parts = _unpacked(field, values, kinds[place], pickles)
+                columns.setdefault(place, []).extend(parts)
+    whole = {n: join(meta.columns[n], it, kinds[n]) for n, it in columns.items()}
+    signed = dict.fromkeys(it.schema.metadata[_LABELS] for it in runs)
+    names, attrs = zip(*map(pickles.load, signed))
+    index = _index(indexes, names)
+    frame = pd.DataFrame(whole, pd.RangeIndex(len(index)), copy=False)
+    frame.index, frame.columns = index, meta.columns.take(list(whole))
+    frame.attrs = attrs[0]
     return frame
 
 
-def _to_pandas(table: pa.Table, meta: pd.DataFrame) -> Any:
-    try:
-        # Otherwise a column of strings would keep alive all the pieces that it came in.
-        whole = table.combine_chunks()
-        return from_pyarrow_table_dispatch(meta, whole, self_destruct=True)
-    except pa.ArrowInvalid as error:
-        # Arrow's error names no column, so each is tried alone.
-        if table.num_columns > 1:
-            for number in range(table.num_columns):
-                _to_pandas(table.select([number]), meta)
-            raise
-        [field], described = table.schema, table.schema.pandas_metadata["columns"]
-        kinds = {it["field_name"]: it["numpy_type"] for it in described}
-        raise ValueError(
-            f"column {field.name!r} has {field.type}, which does not fit "
-            f"the {kinds[field.name]} of its first piece: {error}"
-        ) from error
+def _runs(pieces: list[pa.Table]) -> list[pa.Table]:
+    """Neighbours with one schema are rebuilt together."""
+    runs = itertools.groupby(filter(len, pieces), lambda it: it.schema.serialize())
+    return [pa.concat_tables(run) for _, run in runs]
 
 
-def join(pieces: list[pa.Table]) -> pa.Table:
-    """The first piece names the pandas types, except where it would round a later one's nullable integers to floats."""
-    table = _columns.concat(pieces)
-    described = table.schema.pandas_metadata
-    with_nulls = {
-        field.name: str(field.type)
-        for field, values in zip(table.schema, table.columns, strict=True)
-        if pa.types.is_integer(field.type) and values.null_count
-    }
-    if not (described and with_nulls):
-        return table
-    plain = [
-        column
-        for column in described["columns"]
-        if column["field_name"] in with_nulls
-        and re.fullmatch(r"u?int\d+|object", column["numpy_type"])
-    ]
-    if not plain:
-        return table
-    # Nulls also come from objects. Dask makes those NaN, which compares unlike <NA>.
-    nullable = {
-        column["field_name"]: column["numpy_type"]
-        for piece in pieces
-        for column in piece.schema.pandas_metadata["columns"]
-        if re.fullmatch(r"U?Int\d+|u?int\d+\[pyarrow]", column["numpy_type"])
-    }
-    for column in plain:
-        if seen := nullable.get(column["field_name"]):
-            kind = with_nulls[column["field_name"]]
-            column["numpy_type"] = (
-                f"{kind}[pyarrow]"
-                if seen.endswith("[pyarrow]")
-                else kind.replace("u", "U").replace("i", "I")
-            )
-    return table.replace_schema_metadata(
-        table.schema.metadata | {b"pandas": json.dumps(described)}
+def _unpacked(
+    field: pa.Field, values: pa.ChunkedArray, wanted: Any, pickles: Pickles
+) -> list[pd.Series]:
+    told = field.metadata or {}
+    if _PICKLED not in told:
+        dtype = pickles.load_type(told[_TYPE]) if _TYPE in told else wanted
+        return [_arrays.from_arrow(values, dtype)]
+    arrays = (pickles.load(it.as_buffer()) for it in values.drop_null())
+    # Making a series costs more than loading a small array.
+    runs = itertools.groupby(
+        arrays, lambda it: isinstance(it, np.ndarray) and it.dtype.str
     )
+    return [
+        _arrays.series(array)
+        for is_plain, run in runs
+        for array in ([np.concatenate(list(run))] if is_plain else run)
+    ]
+
+
+def _index(indexes: list[list[pd.Series]], names: tuple[list[Any], ...]) -> pd.Index:
+    """As in `pandas.concat`, a level keeps its name only if all maps agree on it."""
+    if len(set(map(len, indexes))) > 1:
+        flat = (
+            _arrays.series(_joined([it], None).to_flat_index().array) for it in indexes
+        )
+        return _joined([[it] for it in flat], None)
+    agreed = [it[0] if len(set(it)) == 1 else None for it in zip(*names)]
+    return _joined(indexes, agreed)
+
+
+def _joined(indexes: list[list[pd.Series]], names: list[Any] | None) -> pd.Index:
+    levels = []
+    for name, parts in zip(names or itertools.repeat(None), zip(*indexes)):
+        values = join(name, list(parts), None)
+        levels.append(pd.Index(values, values.dtype, tupleize_cols=False).rename(name))
+    return pd.MultiIndex.from_arrays(levels) if levels[1:] else levels[0]

@@ -1,6 +1,7 @@
 """Chooses for each run of a shuffle between Tagflow and Dask's own transport."""
 
 import logging
+import secrets
 from dataclasses import dataclass, field
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -78,7 +79,8 @@ class Plugin(ShuffleSchedulerPlugin):
                 part: self.scheduler.workers[address].metrics[HOST_METRIC]
                 for part, address in run.worker_for.items()
             }
-            spec = Spec(**vars(run.spec), maps=maps, host_for=host_for)
+            secret = secrets.token_bytes(32)
+            spec = Spec(**vars(run.spec), maps=maps, host_for=host_for, secret=secret)
             run = ShuffleRunSpec(spec, run.worker_for, run.span_id)
             self.active_shuffles[shuffle_id].run_spec = run
             self._runs[self.active_shuffles[shuffle_id]] = _Run()

@@ -14,7 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -29,45 +29,35 @@ from distributed.utils_comm import retry
 from tornado.ioloop import PeriodicCallback
 
 from .. import _ipc
-from .._async import AsyncClient, in_thread
+from .._async import in_thread
 from .._client import Client
 from .._deadline import Deadline
 from .._errors import TagflowError
 from .._exchange import Exchange
 from .._files import MapFiles, Pieces
-from . import _categories, _frames
+from . import _frames
+from ._pickles import Pickles
+from ._probe import PATIENCE_SECONDS, Probe, unless_cut_off
 
 # In each heartbeat: the worker's host, or None while it has no daemon that takes new coflows.
 HOST_METRIC = "tagflow_host"
 _PROBE_SECONDS = 2.0
-# After this long without its daemon, a shuffle is better off on Dask's own transport.
-_PATIENCE_SECONDS = 5.0
 # How long a map tries again on a full disk, while the daemons free their copies.
 _FREEING_SECONDS = 15.0
 _PAUSE_SECONDS = 0.5
 
 
 async def install(worker: Worker) -> None:
-    host = None
-
-    async def probe() -> None:
-        nonlocal host
-        try:
-            async with AsyncClient(Client(patience=0)) as client:
-                about = await client.host()
-            host = None if about["draining"] else about["host"]
-        except TagflowError:
-            host = None
-
     async def pieces(id: Any, run_id: int, part: int, maps: Sequence[int]) -> Any:
         run = await worker.extensions["shuffle"]._get_shuffle_run(id, run_id)
         return to_serialize(await run.offload(run.pieces, part, maps))  # type: ignore[no-untyped-call]
 
-    await probe()
+    probe = Probe()
+    await probe.look()
     worker.handlers["tagflow_pieces"] = pieces
-    worker.metrics[HOST_METRIC] = lambda _: host
+    worker.metrics[HOST_METRIC] = lambda _: probe.host
     worker.periodic_callbacks["tagflow"] = PeriodicCallback(
-        probe, _PROBE_SECONDS * 1000
+        probe.look, _PROBE_SECONDS * 1000
     )
 
 
@@ -76,7 +66,7 @@ def _free_copies(coflows: list[str]) -> None:
     with Client(patience=0) as client:
         for coflow in coflows:
             with suppress(TagflowError, TimeoutError):
-                client.release(coflow, timeout=_PATIENCE_SECONDS)
+                client.release(coflow, timeout=PATIENCE_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -84,11 +74,13 @@ class Spec(DataFrameShuffleSpec):
     maps: int
     # The host of each output partition that the query needs.
     host_for: dict[int, int]
+    # It signs the run's pickles.
+    secret: bytes = field(repr=False)
 
     @property
     def places(self) -> dict[int, int]:
         """The same, and then for the categories that host h needs, as the partition ~h."""
-        hosts = self.host_for.values() if _categories.are_in(self.meta) else ()
+        hosts = self.host_for.values() if _frames.has_categories(self.meta) else ()
         return self.host_for | {~host: host for host in hosts}
 
     def create_run_on_worker(
@@ -130,7 +122,8 @@ class Run(DataFrameShuffleRun):
         super().__init__(**dasks)
         self._spec = spec
         self._place = {part: place for place, part in enumerate(spec.places)}
-        self._categories: dict[int, dict[bytes, Any]] = {}
+        self._pickles = Pickles(spec.secret)
+        self._has_categories_of: set[int] = set()
         self._reading_categories = threading.Lock()
         self._opening = threading.Lock()
         self._opened: Exchange | None = None
@@ -146,7 +139,7 @@ class Run(DataFrameShuffleRun):
         with self._opening:
             self.raise_if_closed()
             if self._opened is None:
-                client = Client(patience=_PATIENCE_SECONDS)
+                client = Client(patience=PATIENCE_SECONDS)
                 coflow = self._ask(
                     self.scheduler.tagflow_coflow, issued=client.new_id()
                 )
@@ -164,7 +157,8 @@ class Run(DataFrameShuffleRun):
     def _or_fall_back(self) -> Iterator[None]:
         """An error ends the block, and the run goes on without Tagflow."""
         try:
-            yield
+            with unless_cut_off():
+                yield
         except (TagflowError, OSError, ValueError) as error:
             reason = f"{self.local_address}: {error}"
             self._ask(self.scheduler.tagflow_failed, reason=reason)
@@ -217,7 +211,12 @@ class Run(DataFrameShuffleRun):
             raise RuntimeError(f"Cannot add more partitions to {self}")
         self.validate_data(data)
         tables, categories = _frames.split(
-            data, self.meta, self.column, self.drop_column, self._spec.npartitions
+            data,
+            self.meta,
+            self.column,
+            self.drop_column,
+            self._spec.npartitions,
+            self._pickles,
         )
         # As in Dask, a piece with no rows has no say in its columns' types.
         pieces = {
@@ -271,11 +270,11 @@ class Run(DataFrameShuffleRun):
         pieces, home = self._read(partition_id), ~self._spec.host_for[partition_id]
         if home in self._place:
             with self._reading_categories:
-                if home not in self._categories:
-                    self._categories[home] = _categories.by_digest(self._read(home))
-            pieces = [_categories.attach(it, self._categories[home]) for it in pieces]
+                if home not in self._has_categories_of:
+                    self._pickles.learn(self._read(home))
+                    self._has_categories_of.add(home)
         # An error in joining the pieces is the query's own, and no reason to fall back.
-        return _frames.to_frame(_frames.join(pieces), meta)
+        return _frames.to_frame(pieces, meta, self._pickles)
 
     def _read(self, part: int) -> list[Any]:
         if not self._find_writers():
@@ -319,7 +318,7 @@ class Run(DataFrameShuffleRun):
                     self._pin.close()
                 if self._opened:
                     # Should this fail, another worker's release or the lease ends the coflow.
-                    self._opened.release(timeout=_PATIENCE_SECONDS)
+                    self._opened.release(timeout=PATIENCE_SECONDS)
             for files in list(self._maps.values()):
                 files.delete()
             shutil.rmtree(self._scratch, ignore_errors=True)
