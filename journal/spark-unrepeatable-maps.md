@@ -31,12 +31,15 @@ The jobs were eight ETL queries on 2.4 million rows, with three workers of one c
 | 4.3.0 | Random | 5 of 35 | 5 of 38 | 0 of 43 |
 | 4.3.0 | The first output file is committed | 5 of 9 | 5 of 9 | 0 of 9 |
 
+`clients/spark/ordeals --spark 3.5.10 ordinary_jobs_outlive_40_crashes` has since repeated the first row with five other queries on 900,000 rows: none of 40 failed, and each result was right.
+
 With no loss the goal was 5% over stock's time, and it is missed. On 4.3.0, medians of four runs were 6.6 s against 5.8 for an aggregate and 14.7 against 12.4 for `dropDuplicates`: 17% more.
 Spark and all four daemons shared four busy cores, one system after the other, so the cause was [found only later](spark-overhead.md). The earlier trial had 4% for the old default and 15% for `always`.
 
 ## Classes made in a task
 
 PySpark pickles such a class with a random ID, which the hash took for a change. Leaving the ID out was not enough: a class's attributes are pickled in a call whose result is dropped, and only the ID had stood for them. They now count instead. `unseen_moves` has a class that differs only in an attribute.
+That [proved unsafe](spark-written-rows.md), and the ID counts again. Such a job's maps are kept by default.
 
 ## The ordeals' time
 
@@ -47,3 +50,8 @@ All but the two longest use the quick compiler, and start with a small heap: a c
 
 A tester lost a host under `aes_encrypt`, which draws its IV at random, and the job was stopped. Spark calls it deterministic, as it does any expression whose author has not said otherwise.
 So only Spark's own classes are trusted now, including those that an expression calls by name. A search of their constant pools in 3.5.10 and 4.3.0, for sources of randomness and time, found that function and the KLL sketches. `approx_top_k` is left out too, unread.
+
+## Aggregates over a scan
+
+A scan's partial `first`, list or sum of doubles was called repeatable, since its input has one order. But a map that spills merges its groups in another, and where it spills depends on its neighbours' memory.
+So only counts, extremes, and sums and averages with no double in their buffer are repeatable now. This was seen by reading. It costs `dropDuplicates` a deposit of its scans.

@@ -12,7 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.MapOutputTrackerWorker;
 import org.apache.spark.Partitioner;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
@@ -21,6 +24,7 @@ import org.apache.spark.rdd.ShuffledRDD;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.serializer.KryoSerializer;
+import scala.Product;
 import scala.Tuple2;
 
 /** Jobs on JVM RDDs, whose shuffles combine and sort in the reader as no SQL or Python job does. */
@@ -202,6 +206,114 @@ public final class RddJobs {
             .reduceByKey((first, second) -> first, 6);
     var rest = chosen.filter(pair -> !pair._2()).keys();
     return chosen.filter(Tuple2::_2).keys().union(rest).map(Object::toString);
+  }
+
+  /** Like a case class with a field outside its constructor. */
+  private static class Visit implements Product, Serializable {
+    double draw;
+
+    @Override
+    public int productArity() {
+      return 0;
+    }
+
+    @Override
+    public Object productElement(int field) {
+      throw new IndexOutOfBoundsException(field);
+    }
+
+    @Override
+    public boolean canEqual(Object other) {
+      return false;
+    }
+  }
+
+  private static final class Twin extends Visit {}
+
+  private static Object drawn(String kind) {
+    var visit = new Visit();
+    boolean heads = Math.random() < 0.5;
+    visit.draw = heads ? 1 : 0;
+    return switch (kind) {
+      case "field" -> visit;
+      case "twin" -> heads ? new Visit() : new Twin();
+      case "empty" -> heads ? null : new double[0];
+      default -> new double[1];
+    };
+  }
+
+  /** Each attempt gives the numbers other values. A "late" one is set once all are handed on. */
+  public static JavaRDD<String> hidden(JavaSparkContext spark, int rows, String kind) {
+    return spark
+        .parallelize(IntStream.range(0, rows).boxed().toList(), 12)
+        .mapPartitionsToPair(
+            numbers -> {
+              List<Tuple2<Integer, Object>> pairs = new ArrayList<>();
+              numbers.forEachRemaining(n -> pairs.add(new Tuple2<>(n, drawn(kind))));
+              if (kind.equals("late")) {
+                // The writer has the first row by the time that it asks for the last.
+                double[] first = (double[]) pairs.get(0)._2();
+                return pairs.stream().peek(pair -> setIfLast(first, pair, pairs)).iterator();
+              }
+              return pairs.iterator();
+            })
+        .partitionBy(new HashPartitioner(12))
+        .map(pair -> pair._1().toString());
+  }
+
+  private static void setIfLast(double[] value, Object pair, List<?> pairs) {
+    if (pair == pairs.get(pairs.size() - 1)) {
+      value[0] = Math.random();
+    }
+  }
+
+  private static JavaRDD<Integer> salted(JavaSparkContext spark, int rows) {
+    return spark
+        .parallelize(IntStream.range(0, rows).boxed().toList(), 12)
+        .keyBy(n -> (int) (Math.random() * 12))
+        .partitionBy(new HashPartitioner(12))
+        .values();
+  }
+
+  /** Numbering its rows takes a job that counts them, and the counts stay. */
+  public static List<JavaRDD<?>> saltedAndIndexes(JavaSparkContext spark, int rows) {
+    // Spark 4 would count the shuffle's own RDD, but for the filter.
+    var numbers = salted(spark, rows).filter(n -> true);
+    return List.of(numbers, numbers.zipWithIndex().values());
+  }
+
+  /**
+   * The second is one task that reads the same shuffle as the first. Half-way it waits at {@code
+   * gate}, and its executor then forgets its lists of outputs, as when any task misses one.
+   */
+  public static List<JavaRDD<?>> saltedAndForgetful(JavaSparkContext spark, int rows, String gate) {
+    var numbers = salted(spark, rows);
+    JavaRDD<Integer> held =
+        numbers.mapPartitionsWithIndex(
+            (index, some) -> {
+              List<Integer> found = new ArrayList<>();
+              some.forEachRemaining(found::add);
+              if (index == 5) {
+                Path host = Path.of(System.getenv("SPARK_LOCAL_IP"));
+                Files.createSymbolicLink(Path.of(gate, "host"), host);
+                waitAt(gate);
+                ((MapOutputTrackerWorker) SparkEnv.get().mapOutputTracker()).mapStatuses().clear();
+              }
+              return found.iterator();
+            },
+            false);
+    // Spark ends every job that is computed from the RDD of one that has failed.
+    return List.of(numbers.filter(n -> true), held.coalesce(1));
+  }
+
+  /** Makes the calls of a rollback and of a migration, for the application's first map. */
+  public static String undoRollback(JavaSparkContext spark) {
+    var numbers = salted(spark, 99);
+    numbers.count();
+    var tracker = (MapOutputTrackerMaster) spark.env().mapOutputTracker();
+    tracker.unregisterAllMapAndMergeOutput(0);
+    tracker.updateMapOutput(0, 0, spark.env().blockManager().blockManagerId());
+    return tracker.getNumAvailableOutputs(0) + " maps stayed, " + numbers.count() + " rows";
   }
 
   /** It gives its items only once, and cannot be serialized. */

@@ -4,6 +4,16 @@ import pickle
 from collections.abc import Iterator
 
 
+class Set:
+    """It is pickled as PySpark pickles a function's closure."""
+
+    def __init__(self, state: int) -> None:
+        self.state = state
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return object, (), self.state, None, None, print
+
+
 def attempt(*partitions: list[list[object]]) -> str:
     return ";".join(
         ",".join(pickle.dumps(batch, 5).hex() for batch in batches)
@@ -19,9 +29,18 @@ def cases() -> Iterator[list[str]]:
         whole: list[list[object]] = [[row, row]]
         split: list[list[object]] = [[row], [row]]
         yield ["false", attempt(whole, split), attempt(split, whole)]
-    # A known issue: the same rows count as changed if they enter a shared cycle in another order.
     forth, back = [ring, ring[1]], [ring[1], ring]
-    yield ["true", attempt([forth], [back]), attempt([back], [forth])]
+    yield ["false", attempt([forth], [back]), attempt([back], [forth])]
+    inner: list[object] = []
+    outer = [inner]
+    inner.append(outer)
+    own: list[object] = []
+    own.append(own)
+    # These differ only in what refers to what, or in the state that a dropped call sets.
+    twins = [(outer, [own]), ([inner, inner], [inner, [outer]]), (Set(1), Set(2))]
+    for pair in twins:
+        yield ["true", *(attempt([[row, 0]]) for row in pair)]
+    yield ["false", attempt([[Set(1), Set(2)]]), attempt([[Set(2)], [Set(1)]])]
     for alike in (0.1 + 0.2, 0.3), ([1, 2], [2, 1]), ({1: 2, 3: 4}, {3: 4, 1: 2}):
         yield ["true", *(attempt([[row]]) for row in alike)]
     yield ["false", attempt([[1, [2], 3.5]]), attempt([[3.5], [[2], 1]])]

@@ -244,6 +244,9 @@ def check_units(spark: install.Spark) -> None:
     )
     subprocess.run(["java", "-cp", path, "tagflow.spark.AddressCheck"], check=True)
     small_heap = ["java", "-Xmx128m", "-XX:+UseG1GC"]
+    # For Kryo, as Spark's launcher does.
+    for package in "lang", "lang.invoke", "nio", "util":
+        small_heap.append(f"--add-opens=java.base/java.{package}=ALL-UNNAMED")
     subprocess.run([*small_heap, "-cp", path, "tagflow.spark.ObjectCheck"], check=True)
     cases = [word for case in batches.cases() for word in case]
     subprocess.run(

@@ -12,8 +12,8 @@ from typing import Any, TextIO
 
 from pyspark.sql import SparkSession
 
-from harness.etl_jobs import EtlJobs
 from harness.jobs import Jobs
+from harness.listing_jobs import ListingJobs
 
 
 def run(jobs: Jobs, name: str, arguments: list[object], answers: TextIO) -> None:
@@ -41,7 +41,7 @@ def main() -> None:
     answers = os.fdopen(os.dup(1), "w")
     os.dup2(2, 1)
     spark = SparkSession.builder.getOrCreate()
-    jobs = EtlJobs(spark, Path(sys.argv[1]))
+    jobs = ListingJobs(spark, Path(sys.argv[1]))
     print(
         json.dumps({"id": spark.sparkContext.applicationId}), file=answers, flush=True
     )

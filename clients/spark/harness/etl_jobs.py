@@ -55,15 +55,33 @@ class EtlJobs(RowJobs):
         return []
 
     def revenue(self) -> list[str]:
-        joined = self._table("events").join(self._table("users"), "user")
         newest = f.max(f.xxhash64("url", "name"))
         sums = f.sum("cents").alias("cents"), newest.alias("newest")
-        self._save("result", joined.groupBy("product", "group").agg(*sums))
+        self._save("result", self._joined().groupBy("product", "group").agg(*sums))
         return []
 
     def deduplicated(self) -> list[str]:
         once = self._table("events").dropDuplicates(["event"])
         self._save("result", once.join(self._table("users"), "user"))
+        return []
+
+    def _joined(self) -> DataFrame:
+        return self._table("events").join(self._table("users"), "user")
+
+    def dollars(self) -> list[str]:
+        """The last digits of its sums follow the order of the rows, and are rounded off."""
+        total = f.round(f.sum(f.col("cents") / 100), 2).alias("dollars")
+        self._save("result", self._joined().groupBy("product", "name").agg(total))
+        return []
+
+    def baskets(self) -> list[str]:
+        urls = f.sort_array(f.collect_list("url")).alias("urls")
+        self._save("result", self._joined().groupBy("product").agg(urls))
+        return []
+
+    def medians(self) -> list[str]:
+        columns = f.median("cents").alias("cents"), f.max("url").alias("url")
+        self._save("result", self._joined().groupBy("product").agg(*columns))
         return []
 
     def result(self) -> list[str]:

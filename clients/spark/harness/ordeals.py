@@ -27,6 +27,7 @@ from harness import (
     freezes,
     halves,
     install,
+    listing,
     lost,
     network,
     origins,
@@ -606,6 +607,11 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     reruns.harmless_reruns_pass: 4,
     reruns.unseen_moves: 4,
     reruns.same_rows_pass: 4,
+    reruns.hidden_changes_stop_job: 4,
+    listing.late_map_and_idle_executors: 4,
+    listing.late_map_and_migration: 4,
+    listing.outdated_maps_migrate: 4,
+    listing.plan_has_dropped_limit: 4,
     reruns.readings_must_agree: 4,
     reruns.actions_overlap: 4,
     origins.sound_jobs_outlive_executors: 4,
@@ -663,11 +669,18 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     reruns.old_broadcast_must_agree: 4,
     reruns.moved_rows_were_cached: 4,
     reruns.alike_rows_stop_job: 4,
+    listing.changed_rows_would_be_stored: 4,
+    listing.list_is_fetched_again: 4,
+    listing.cleaned_shuffle_was_cached: 4,
+    listing.empty_maps_outlive_executors: 4,
+    listing.last_executor_moves_to_fallback_storage: 2,
+    listing.rolled_back_map_migrates: 2,
     unchecked_files_are_synced: 2,
 }
 
 # These run only by name, or with --all.
 EXTRA_ORDEALS: dict[Callable[[Ordeal], None], int] = {
+    origins.ordinary_jobs_outlive_40_crashes: 4,
     outliving.random_keys_outlive_50_crashes: 4,
     kept_executor_dies_out_of_order: 4,
     outliving.host_crashes_while_mapping: 4,

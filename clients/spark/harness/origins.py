@@ -1,6 +1,8 @@
 """Ordeals of the default: a map whose rows could change is kept before anything reads it."""
 
+import random
 import re
+import time
 
 from harness import halves, reruns
 from harness.ordeal import Ordeal, counted
@@ -19,6 +21,8 @@ def only_plain_scans_are_repeatable(ordeal: Ordeal) -> None:
         "files": ["is"],
         "written": ["is"],
         "twice": ["is", "is not"],
+        "summed": ["is not", "is not"],
+        "first": ["is not", "is not"],
         "random": ["is not"],
         "decoded": ["is"],
         "encrypted": ["is not"],
@@ -68,6 +72,35 @@ def host_crashes_while_readers_wait(ordeal: Ordeal) -> None:
     bed.crash(bed.busiest_worker())
     require(halves.passed(app.finish()).events.maps_rerun, "no map ran again")
     counted(app.run(("later_partitions",)), ROWS)
+
+
+def ordinary_jobs_outlive_40_crashes(ordeal: Ordeal) -> None:
+    """A host dies with its files at a random moment of each query."""
+    bed, app = ordeal.bed, halves.application(ordeal, {})
+    halves.passed(app.run(("make_tables", 900_000)))
+    queries = ["revenue", "deduplicated", "dollars", "baskets", "medians"]
+    seconds, right = {}, {}
+    for query in 2 * queries:
+        seconds[query] = halves.passed(app.run((query,))).seconds
+        right[query] = halves.passed(app.run(("result",))).first
+    dice, crashes, failed = random.Random(1), 0, []
+    while crashes < 40:
+        query, host = queries[crashes % len(queries)], dice.choice(bed.workers)
+        app.start((query,))
+        time.sleep(dice.uniform(0, seconds[query]))
+        if not app.running():
+            seconds[query] = halves.passed(app.finish()).seconds
+            continue
+        bed.crash(host)
+        crashes += 1
+        if error := app.finish().error:
+            failed.append(f"{query}: {error[:500]}")
+        bed.daemon("restart", host)
+        bed.start_worker(host)
+        found = right[query] if error else app.run(("result",)).first
+        require(found == right[query], f"{query} gave {found}, not {right[query]}")
+        halves.passed(app.run(("summon", len(bed.workers))))
+    require(not failed, f"{len(failed)} jobs failed: {failed}")
 
 
 def sound_jobs_outlive_executors(ordeal: Ordeal) -> None:

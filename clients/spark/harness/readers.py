@@ -115,8 +115,8 @@ def corrupt_map_waits_for_its_copy(ordeal: Ordeal) -> None:
     file = next(bed.scratch(1).glob("*/*/*/*/shuffle_*.data"))
     file.write_bytes(bytes(file.stat().st_size))
     outcome = counted(app.run(("second_half",)), ROWS)
-    require(outcome.seconds > seconds, "it is expected to wait")
-    raise ExpectedFailure(f"the job passed, but took {outcome.seconds:.0f} s")
+    if outcome.seconds > seconds:
+        raise ExpectedFailure(f"the job passed, but took {outcome.seconds:.0f} s")
 
 
 def kept_index_is_damaged(ordeal: Ordeal) -> None:

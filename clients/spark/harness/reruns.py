@@ -14,6 +14,8 @@ SETTINGS = NEVER | {"spark.shuffle.io.maxRetries": "0"}
 CHANGING = ["first_flags", "null_lists", "keyed_lists", "own_noisy"]
 # These queries have one exact answer, but what they shuffle follows the order of their input.
 CHANGING += ["sorted_late", "median", "null_intervals"]
+# PySpark gives a class that a task has made a random ID.
+CHANGING += ["class_of_task"]
 # A rerun of these may happen to give the same rows.
 CHANGING_BY_CHANCE = ["top_by_rank", "summed_lists"]
 
@@ -112,6 +114,19 @@ def unseen_moves(ordeal: Ordeal) -> None:
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         iterator_is_stopped(app, number)
+
+
+def hidden_changes_stop_job(ordeal: Ordeal) -> None:
+    """Rows differ only in what a look at their objects would miss."""
+    kinds = ["hidden_field", "hidden_twin", "hidden_empty", "hidden_late"]
+    kinds += ["closures", "twin_classes"]
+    # As with over 200 partitions, the writer holds the objects until it has them all.
+    holding = {"spark.shuffle.sort.bypassMergeThreshold": "0"}
+    app = in_mid_iteration(ordeal, kinds, SETTINGS | holding)
+    ends = {kind: app.run(("end_iterator", n)) for n, kind in enumerate(kinds)}
+    unseen = [it for it in kinds if "Tagflow stopped this job" not in ends[it].log]
+    require(not unseen, f"these were not stopped: {unseen}")
+    require(all(end.error for end in ends.values()), "a stopped job gave its rows")
 
 
 def alike_rows_stop_job(ordeal: Ordeal) -> None:
@@ -223,7 +238,7 @@ def long_tuple_fits(ordeal: Ordeal) -> None:
 
 def same_rows_pass(ordeal: Ordeal) -> None:
     """Only the order of the rows differs."""
-    kinds = ["own_keyed", "sorted_lists", "used_up", "class_of_task"]
+    kinds = ["own_keyed", "sorted_lists", "used_up"]
     app = in_mid_iteration(ordeal, kinds)
     for number in range(len(kinds)):
         outcome = counted(app.run(("end_iterator", number)), ROWS)

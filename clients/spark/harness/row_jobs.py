@@ -94,6 +94,23 @@ def in_new_class(numbers: Any, label: Callable[[], object]) -> Any:
     return numbers.mapPartitions(parse).partitionBy(WIDTH).keys()
 
 
+def with_value(numbers: Any, draw: Callable[[], object]) -> Any:
+    """One row in a hundred has a value."""
+    pairs = numbers.map(lambda n: (n, None if n % 100 else draw()))
+    return pairs.partitionBy(WIDTH).keys()
+
+
+def closure() -> object:
+    shift = os.urandom(8)
+    return lambda: shift
+
+
+def either_twin() -> Callable[[], object]:
+    """The driver makes two classes that differ only in their IDs, as a reader could tell."""
+    twins = [type("Example", (), {}) for _ in range(2)]
+    return lambda: random.SystemRandom().choice(twins)()
+
+
 def now() -> Any:
     return f.expr("java_method('java.lang.System', 'nanoTime')")
 
@@ -175,6 +192,12 @@ class RowJobs(Jobs):
             "top_by_rank": lambda: self._top_by_rank(rows),
             "null_intervals": lambda: self._null_intervals(rows),
             "sliced_lists": lambda: self._sliced_lists(mixed),
+            "hidden_field": lambda: self._from_jvm("hidden", rows, "field"),
+            "hidden_twin": lambda: self._from_jvm("hidden", rows, "twin"),
+            "hidden_empty": lambda: self._from_jvm("hidden", rows, "empty"),
+            "hidden_late": lambda: self._from_jvm("hidden", rows, "late"),
+            "closures": lambda: with_value(numbers, closure),
+            "twin_classes": lambda: with_value(numbers, either_twin()),
             "combined": lambda: self._from_jvm("combined", rows),
             "used_up": lambda: self._from_jvm("usedUp", rows),
             "other_flags": lambda: self._other_flags(rows),
@@ -378,6 +401,12 @@ class RowJobs(Jobs):
             "range": lambda: numbers,
             "files": lambda: self.spark.read.parquet(folder).where("id > 3"),
             "twice": lambda: numbers.groupBy(f.expr("id % 9 as id")).count(),
+            "summed": lambda: numbers.groupBy(f.expr("id % 9 as id")).agg(
+                f.sum(f.sqrt("id"))
+            ),
+            "first": lambda: numbers.selectExpr(
+                "id % 9 as id", "id as n"
+            ).dropDuplicates(["id"]),
             "random": lambda: numbers.withColumn("salt", f.rand()),
             "decoded": lambda: numbers.selectExpr("id", "url_decode(string(id))"),
             "encrypted": lambda: numbers.selectExpr(

@@ -9,12 +9,13 @@ abstract class StatusBase extends StatusCopy {
     super(like);
   }
 
-  abstract void onAdded(int index, MapStatus status);
+  /** Spark offers an output. Running {@code list} lists it. */
+  abstract void offer(int index, MapStatus status, Runnable list);
 
   @Override
-  public synchronized boolean addMapOutput(int index, MapStatus status) {
-    boolean differs = super.addMapOutput(index, status);
-    onAdded(index, status);
-    return differs;
+  public boolean addMapOutput(int index, MapStatus status) {
+    boolean[] differs = {false};
+    offer(index, status, () -> differs[0] = super.addMapOutput(index, status));
+    return differs[0];
   }
 }

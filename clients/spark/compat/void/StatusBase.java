@@ -9,11 +9,11 @@ abstract class StatusBase extends StatusCopy {
     super(like);
   }
 
-  abstract void onAdded(int index, MapStatus status);
+  /** Spark offers an output. Running {@code list} lists it. */
+  abstract void offer(int index, MapStatus status, Runnable list);
 
   @Override
-  public synchronized void addMapOutput(int index, MapStatus status) {
-    super.addMapOutput(index, status);
-    onAdded(index, status);
+  public void addMapOutput(int index, MapStatus status) {
+    offer(index, status, () -> super.addMapOutput(index, status));
   }
 }

@@ -2,18 +2,15 @@ package tagflow.spark;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.serializer.JavaSerializer;
-import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
-import org.apache.spark.unsafe.Platform;
+import org.apache.spark.serializer.KryoSerializer;
+import org.apache.spark.serializer.Serializer;
 
 /** Users' objects that stock shuffle takes. The heap must be too small for two of the largest. */
 final class ObjectCheck {
@@ -32,49 +29,34 @@ final class ObjectCheck {
   }
 
   public static void main(String[] args) {
-    hashesByContent("a large array", n -> LongStream.range(n, n + LARGE_BYTES / 8).toArray());
-    hashesByContent("a long text", n -> Integer.toString(n).repeat(LARGE_BYTES));
-    hashesByContent("a large object", n -> new AtomicReference<>(new byte[LARGE_BYTES + n]));
-    hashesByContent("a closed list", Closed::new);
-    hashesByContent("a cycle", ObjectCheck::cycle);
-    Object wrapped = List.of(Collections.unmodifiableCollection(new Closed(1)));
-    if (Digests.ofOriginals().summarize(0, wrapped) != null) {
-      throw new AssertionError("an unknown object has a summary");
+    var java = new JavaSerializer(new SparkConf());
+    differ(java, "a large array", n -> LongStream.range(n, n + LARGE_BYTES / 8).toArray());
+    differ(java, "a long text", n -> Integer.toString(n).repeat(LARGE_BYTES));
+    differ(java, "a large object", n -> new AtomicReference<>(new byte[LARGE_BYTES + n]));
+    differ(java, "a closed list", Closed::new);
+    for (Serializer each : List.of(java, new KryoSerializer(new SparkConf()))) {
+      differ(each, "a cycle", ObjectCheck::cycle);
+      differ(each, "a number's type", n -> n == 1 ? (Object) 1 : (Object) 1L);
+      differ(each, "an empty array", n -> n == 1 ? null : new double[0]);
+      differ(each, "an array's type", n -> n == 1 ? new int[] {1} : new long[] {1});
+      differ(each, "a text's type", n -> n == 1 ? "a" : new StringBuilder("a"));
     }
     // Small numbers, and then texts that each have a place in the memo.
     longTupleIsRead(15_000_000, new byte[] {'K', 0});
     longTupleIsRead(4_000_000, new byte[] {(byte) 0x8c, 1, 'a', (byte) 0x94});
-    anyWordsAreHashed();
   }
 
-  /** The batch is the tuple, and then None. */
+  /** The batch is the tuple, and then None. It is too large to be cut, and its end still counts. */
   private static void longTupleIsRead(int items, byte[] item) {
     var pickle = ByteBuffer.allocate(items * item.length + 7).put("]((".getBytes());
     for (int n = 0; n < items; n++) {
       pickle.put(item);
     }
-    if (Pickles.summarize(pickle.put("tNe.".getBytes()).array()).rows() != 2) {
+    byte[] bytes = pickle.put("tNe.".getBytes()).array();
+    long before = LongStream.of(Pickles.digestsOfRows(bytes)).sum();
+    bytes[bytes.length - 3] = ')';
+    if (before == LongStream.of(Pickles.digestsOfRows(bytes)).sum()) {
       throw new AssertionError("a batch with a long tuple was not read");
-    }
-  }
-
-  /** Many of these rows look as if they had arrays. No byte beyond a row may count. */
-  private static void anyWordsAreHashed() {
-    var random = new Random(1);
-    var row = new UnsafeRow(2);
-    long[] words = new long[40];
-    for (int round = 0; round < 200_000; round++) {
-      int length = random.nextInt(3, 20);
-      for (int at = 0; at < length; at++) {
-        long place = random.nextLong(8) << 35 | random.nextInt(12) * 8;
-        words[at] = random.nextBoolean() ? place : random.nextInt(5);
-      }
-      row.pointTo(words, Platform.LONG_ARRAY_OFFSET, length * 8);
-      var before = Digests.ofOriginals().summarize(0, row);
-      Arrays.fill(words, length, words.length, random.nextLong());
-      if (!before.equals(Digests.ofOriginals().summarize(0, row))) {
-        throw new AssertionError("bytes beyond a row were hashed");
-      }
     }
   }
 
@@ -84,11 +66,13 @@ final class ObjectCheck {
     return list;
   }
 
-  private static void hashesByContent(String what, IntFunction<Object> make) {
-    var digests = Digests.ofCopies(new JavaSerializer(new SparkConf()).newInstance());
-    IntFunction<Object> hash = n -> digests.summarize(0, make.apply(n));
-    if (!hash.apply(1).equals(hash.apply(1)) || hash.apply(1).equals(hash.apply(2))) {
-      throw new AssertionError(what + " is not hashed by its content");
+  /** The values made of 1 and 2 hash differently, whatever came before them. */
+  private static void differ(Serializer serializer, String what, IntFunction<Object> make) {
+    try (var rows = new ReadBack(serializer)) {
+      long first = rows.digestOf(0, make.apply(1));
+      if (first == rows.digestOf(0, make.apply(2)) || first != rows.digestOf(0, make.apply(1))) {
+        throw new AssertionError(what + " is not hashed by its content");
+      }
     }
   }
 }

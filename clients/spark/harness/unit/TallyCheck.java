@@ -12,6 +12,21 @@ final class TallyCheck {
         throw new AssertionError("case " + at / 3 + ": " + fault);
       }
     }
+    unknownRowsHaveChanged();
+  }
+
+  private static void unknownRowsHaveChanged() {
+    var attempts = new Attempts();
+    attempts.noteTally(1, null);
+    attempts.noteListed(0, 1, 2, true);
+    attempts.noteListed(0, 2, 3, true);
+    if (attempts.judge()) {
+      throw new AssertionError("a rerun was judged before its tally came");
+    }
+    attempts.noteTally(2, null);
+    if (!attempts.judge() || attempts.changedAt() != 3) {
+      throw new AssertionError("rows that could not be read passed for the same");
+    }
   }
 
   private static Tally tally(String attempt) {
@@ -19,7 +34,9 @@ final class TallyCheck {
     String[] partitions = attempt.split(";");
     for (int partition = 0; partition < partitions.length; partition++) {
       for (String batch : partitions[partition].split(",")) {
-        tally.add(partition, Pickles.summarize(HexFormat.of().parseHex(batch)));
+        for (long row : Pickles.digestsOfRows(HexFormat.of().parseHex(batch))) {
+          tally.add(partition, row);
+        }
       }
     }
     return tally;

@@ -8,13 +8,14 @@ import java.util.function.Predicate;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.RDD;
 
-/** On the driver: whether a stage leaves a shuffle's rows in a cache. */
+/** On the driver: whether a stage leaves a shuffle's rows in a cache, or in a checkpoint. */
 final class Caches {
   private Caches() {}
 
   /** Whether an RDD between the shuffle and the stage's {@code last} is persisted. */
   static boolean canFill(RDD<?> last, int shuffle) {
-    Predicate<RDD<?>> isCached = rdd -> rdd.getStorageLevel().isValid();
+    Predicate<RDD<?>> isCached =
+        rdd -> rdd.getStorageLevel().isValid() || rdd.checkpointData().isDefined();
     var cached = withinStage(List.of(last)).stream().filter(isCached).toList();
     return withinStage(cached).stream().anyMatch(rdd -> reads(rdd, shuffle));
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.apache.spark.MapOutputTrackerWorker;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskFailedReason;
@@ -75,8 +77,8 @@ final class ExecutorAgent implements ExecutorPlugin {
     Failure failure;
     final Map<Pack, Set<String>> packed = new HashMap<>();
 
-    /** The epoch of Spark's tracker in which each request was last granted. */
-    final Map<Admit, Long> admitted = new HashMap<>();
+    /** The executor's list of the shuffle's outputs when each request was last granted. */
+    final Map<Admit, WeakReference<Object>> admitted = new HashMap<>();
   }
 
   /** Where one read's batches go, and the hosts that it must leave out. */
@@ -132,9 +134,6 @@ final class ExecutorAgent implements ExecutorPlugin {
     if (keeps) {
       desk = Desk.open((read, left) -> relay.next((Relayed) read, left));
       driversDesk = Desk.ofDriver();
-    }
-    if (context.conf().getBoolean("spark.storage.decommission.shuffleBlocks.enabled", false)) {
-      trier.execute(() -> Threads.guard(trier, Syncs::ofMigrations));
     }
     // No task runs before this returns, so the driver knows the site of every map output.
     announce();
@@ -269,21 +268,26 @@ final class ExecutorAgent implements ExecutorPlugin {
   }
 
   /**
-   * One task asks for all, and again only once the executor may have other map statuses.
+   * One task asks for all, and again only once the executor has fetched the list of outputs anew.
+   * The task must have located its blocks already.
    *
    * @return the milliseconds for which this task was told to ask again
    */
   long awaitAdmission(TaskContext task, int shuffle) {
     var request = new Admit(StageAttempt.of(task), shuffle);
     var admitted = stages.computeIfAbsent(request.stage(), a -> new Membership()).admitted;
-    Long epoch = SparkEnv.get().mapOutputTracker().epoch();
+    Object list =
+        SparkEnv.get().mapOutputTracker() instanceof MapOutputTrackerWorker tracker
+            ? tracker.mapStatuses().get(shuffle).getOrElse(() -> null)
+            : null;
     long start = System.nanoTime();
     long waited = 0;
     while (true) {
       synchronized (admitted) {
         Object answer;
         try {
-          answer = epoch.equals(admitted.get(request)) ? true : ask(request);
+          var known = admitted.get(request);
+          answer = list != null && known != null && known.get() == list ? true : ask(request);
         } catch (Unserved e) {
           throw new IllegalStateException(e.getMessage());
         }
@@ -293,7 +297,7 @@ final class ExecutorAgent implements ExecutorPlugin {
           Platform.throwException(
               new MetadataFetchFailedException(shuffle, task.partitionId(), Read.DROPPED));
         } else if (answer != null) {
-          admitted.put(request, epoch);
+          admitted.put(request, new WeakReference<>(list));
           return waited;
         }
         // With the lock, so that the driver is asked as often by many tasks as by one.

@@ -159,7 +159,6 @@ final class Keeper {
     if (failure == null) {
       sender.failures = 0;
       sender.progressAtNanos = System.nanoTime();
-      scheduler.neverResubmit(deposit.maps());
       order.shuffle.complete(deposit);
       LOG.info("Kept {} in {}", what, deposit.coflow());
       reviewHold(order.shuffle, true);

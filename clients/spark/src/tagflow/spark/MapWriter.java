@@ -6,9 +6,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.api.python.PythonPartitioner;
 import org.apache.spark.scheduler.MapStatus;
+import org.apache.spark.shuffle.BaseShuffleHandle;
 import org.apache.spark.shuffle.ShuffleWriter;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.catalyst.expressions.XXH64;
+import org.apache.spark.sql.execution.UnsafeRowSerializer;
 import scala.Option;
 import scala.Product2;
 import scala.collection.AbstractIterator;
@@ -23,10 +26,9 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
   private final ShuffleDependency<?, ?, ?> shuffle;
   private final long map;
   private final long startNanos = System.nanoTime();
-  private final Digests digests = Digests.ofOriginals();
 
-  /** Null once it is known that the rows must be {@link ReadBack read back}. */
-  private Tally tally;
+  /** Null unless the rows pass here as the very bytes that are written. Others are read back. */
+  private final Tally passing;
 
   /** The record that the writer has taken, until it asks for its partition. */
   private Product2<K, V> taken;
@@ -34,20 +36,24 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
   /** Each task has its own copy of the dependency. */
   MapWriter(
       Supplier<ShuffleWriter<K, V>> sparks,
-      ShuffleDependency<?, ?, ?> of,
+      BaseShuffleHandle<?, ?, ?> handle,
       long map,
       ExecutorAgent agent) {
     this.map = map;
     this.agent = agent;
-    partitioner = of.partitioner();
-    shuffle = of;
-    // The same rows in another order can combine to other values.
-    tally = of.mapSideCombine() ? null : new Tally();
-    Fields.set(of, "partitioner", new Overheard());
+    shuffle = handle.dependency();
+    partitioner = shuffle.partitioner();
+    // The plain handle's writer holds on to objects. The others serialize each as they take it.
+    boolean writesAtOnce = handle.getClass() != BaseShuffleHandle.class;
+    boolean isSql = shuffle.serializer() instanceof UnsafeRowSerializer;
+    passing = writesAtOnce && isSql ? new Tally() : null;
+    if (passing != null) {
+      Fields.set(shuffle, "partitioner", new Overheard());
+    }
     writer = sparks.get();
   }
 
-  /** A user's partitioner may have state, so it is asked only once for each record. */
+  /** A partitioner may have state, so it is asked only once for each record. */
   @SuppressWarnings("serial")
   private final class Overheard extends Partitioner {
     @Override
@@ -68,43 +74,39 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
 
   @Override
   public void write(Iterator<Product2<K, V>> records) throws IOException {
-    boolean hasChoice = partitioner.numPartitions() > 1;
-    writer.write(
-        new AbstractIterator<>() {
-          @Override
-          public boolean hasNext() {
-            return records.hasNext();
-          }
-
-          @Override
-          public Product2<K, V> next() {
-            Product2<K, V> record = records.next();
-            if (taken != null) {
-              throw Fields.unknownSpark(null);
-            } else if (hasChoice) {
-              taken = record;
-            } else {
-              note(0, record);
-            }
-            return record;
-          }
-        });
+    writer.write(passing == null ? records : noting(records));
     Syncs.ofMap(Batch.outputName(shuffle.shuffleId(), map));
   }
 
+  private Iterator<Product2<K, V>> noting(Iterator<Product2<K, V>> records) {
+    boolean hasChoice = partitioner.numPartitions() > 1;
+    return new AbstractIterator<>() {
+      @Override
+      public boolean hasNext() {
+        return records.hasNext();
+      }
+
+      @Override
+      public Product2<K, V> next() {
+        Product2<K, V> record = records.next();
+        if (taken != null) {
+          throw Fields.unknownSpark(null);
+        } else if (hasChoice) {
+          taken = record;
+        } else {
+          note(0, record);
+        }
+        return record;
+      }
+    };
+  }
+
+  /** SQL's serializer writes no key. */
   private void note(int partition, Product2<K, V> record) {
-    if (tally == null) {
-      return;
-    }
-    Tally.Summary rows =
-        record._2() instanceof byte[] batch && partitioner instanceof PythonPartitioner
-            ? Pickles.summarize(batch)
-            : digests.summarize(record._1(), record._2());
-    if (rows == null) {
-      tally = null;
-    } else {
-      tally.add(partition, rows);
-    }
+    var row = (UnsafeRow) record._2();
+    passing.add(
+        partition,
+        XXH64.hashUnsafeBytes(row.getBaseObject(), row.getBaseOffset(), row.getSizeInBytes(), 0));
   }
 
   @Override
@@ -112,6 +114,7 @@ final class MapWriter<K, V> extends ShuffleWriter<K, V> {
     // This frees the writer's memory.
     Option<MapStatus> status = writer.stop(success);
     if (status.isDefined()) {
+      Tally tally = passing;
       if (tally == null) {
         File data = Packer.file(Batch.outputName(shuffle.shuffleId(), map) + ".data");
         tally = ReadBack.tally(shuffle, map, data, writer.getPartitionLengths());

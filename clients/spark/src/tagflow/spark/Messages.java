@@ -205,6 +205,7 @@ final class Messages {
   /** A deposit has saved nothing for the patience. It may yet complete. */
   record Stalled(Coflow coflow) implements Serializable {}
 
+  /** The tally is null if the rows could not be read back. */
   record Tallied(int shuffle, long map, Tally tally, long millis) implements Serializable {}
 
   /**

@@ -8,6 +8,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction;
 import org.apache.spark.sql.catalyst.expressions.objects.Invoke;
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
@@ -16,6 +17,7 @@ import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.UnsafeRowSerializer;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.types.DoubleType$;
 import org.apache.spark.sql.types.ObjectType;
 
 /**
@@ -42,6 +44,8 @@ record Origin(boolean isRepeatable, Integer priority) {
 
   /** Spark calls these deterministic, but they draw an IV or a sample. */
   private static final Pattern RANDOM = Pattern.compile("[aA]esEncrypt|\\.Kll|\\.ApproxTopK");
+
+  private static final Set<String> COMMUTATIVE = Set.of("Average", "Count", "Max", "Min", "Sum");
 
   /** On the thread that defines the shuffle, which has its job's properties. */
   static Origin of(ShuffleDependency<?, ?, ?> shuffle) {
@@ -88,7 +92,14 @@ record Origin(boolean isRepeatable, Integer priority) {
     }
     return !(part instanceof UserDefinedExpression)
         && SPARKS_OWN.matcher(code).lookingAt()
-        && !RANDOM.matcher(code).find();
+        && !RANDOM.matcher(code).find()
+        && !(part instanceof AggregateFunction aggregate && followsOrder(aggregate));
+  }
+
+  /** Where a map spills depends on its neighbours' memory, and decides the order of its merges. */
+  private static boolean followsOrder(AggregateFunction aggregate) {
+    return !COMMUTATIVE.contains(aggregate.nodeName())
+        || aggregate.aggBufferSchema().existsRecursively(DoubleType$.MODULE$::equals);
   }
 
   /** The stages that read the shuffle warn of one that is no number. */

@@ -18,15 +18,20 @@ import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.storage.BlockManagerId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.Function1;
 
 /**
  * On the driver: Spark's list of a shuffle's map outputs, and the deposits that they are in.
  *
- * <p>It differs from Spark's own in one way: where Spark would drop an output because its files are
- * out of reach, a kept one is spared, and stays listed until its deposit is lost. No status is
- * changed or put back, and a rollback still drops them all.
+ * <p>It differs from Spark's own in two ways. Where Spark would drop an output because its files are
+ * out of reach, a kept one is spared, and stays listed until its deposit is lost. A rollback still
+ * drops them all. And there is one way onto the list, which is {@link #enter}.
  */
 final class Outputs extends StatusBase {
+  private static final Logger LOG = LoggerFactory.getLogger(Outputs.class);
+
   /** How often a daemon may fail to send an output's files. The last time, it goes alone. */
   private static final int REFUSALS_MAX = 4;
 
@@ -98,13 +103,9 @@ final class Outputs extends StatusBase {
 
   final Ledger ledger;
   final Origin origin;
-  final Attempts attempts = new Attempts();
-  final Readers readers = new Readers();
+  final History history;
 
-  /** Tasks with lower IDs may have read other rows than its maps now do. */
-  private long outdatedBefore;
-
-  /** The value of that when the listed outputs were last checked. */
+  /** The history's {@code outdatedBefore} when the listed outputs were last checked. */
   private long checkedBefore;
 
   private final Consumer<Deposit> release;
@@ -122,10 +123,11 @@ final class Outputs extends StatusBase {
   private boolean hasChanged;
   private volatile boolean holdsReaders;
 
-  Outputs(ShuffleStatus like, Ledger ledger, Origin origin, Consumer<Deposit> release) {
+  Outputs(ShuffleStatus like, Ledger ledger, History history, Consumer<Deposit> release) {
     super(like);
     this.ledger = ledger;
-    this.origin = origin;
+    this.history = history;
+    origin = history.origin;
     this.release = release;
   }
 
@@ -134,37 +136,80 @@ final class Outputs extends StatusBase {
     return mergeStatuses().length;
   }
 
+  /** A task has ended, perhaps a straggler of an earlier attempt of the stage. */
   @Override
-  synchronized void onAdded(int index, MapStatus status) {
-    if (partitions() > 0) {
+  synchronized void offer(int index, MapStatus status, Runnable list) {
+    if (Scheduler.isAwaitedByPlan(ledger.shuffle)) {
+      history.attempts.notePlan();
+    }
+    if (enter(index, status, list) && partitions() > 0) {
       var output = new Output(index, status, partitions());
       byMap.put(status.mapId(), output);
       bytesMade += output.bytes;
-      hasChanged = true;
       enqueue(output);
     }
-    attempts.noteListed(index, status.mapId(), Scheduler.nextTask());
-    dropOutdated(status.mapId());
-  }
-
-  synchronized void outdateBefore(long task) {
-    outdatedBefore = Math.max(outdatedBefore, task);
+    // Also if it was refused: the map must not run again when that executor goes.
+    hasChanged = true;
+    neverRerunKept(IntStream.of(index));
   }
 
   /**
-   * No output is listed beside one that was made from another version of its input. Spark finds
-   * them missing at the end of the stage, and runs them again.
+   * <b>An output is listed only in an empty place, and only if it is not outdated</b>, by a
+   * rollback or by a change of its input.
+   *
+   * <p>So none replaces another. Executors keep their copy of the list until Spark's epoch passes,
+   * which it does for each output that is dropped. Spark finds a place that stays empty at the end
+   * of the stage, and runs its map again.
    */
-  private void dropOutdated(long newest) {
-    if (outdatedBefore > checkedBefore || newest < outdatedBefore) {
+  private boolean enter(int index, MapStatus status, Runnable list) {
+    dropOutdated();
+    boolean isOutdated = status.mapId() < checkedBefore;
+    if (isOutdated || listed(index) != null) {
+      String reason = isOutdated ? "it is outdated" : "another attempt's is";
+      LOG.info("Output {} of shuffle {} is not listed: {}", status.mapId(), ledger.shuffle, reason);
+      return false;
+    }
+    // First, so that no reader of the output is admitted by an older judgement.
+    boolean isLast = numAvailableMapOutputs() + 1 == mapStatuses().length;
+    history.attempts.noteListed(index, status.mapId(), Scheduler.nextTask(), isLast);
+    list.run();
+    return true;
+  }
+
+  /** No output is listed beside one that was made from another version of its input. */
+  private void dropOutdated() {
+    long outdatedBefore = history.outdatedBefore();
+    if (outdatedBefore > checkedBefore) {
       checkedBefore = outdatedBefore;
       MapStatus[] maps = withMapStatuses(MapStatus[]::clone);
       for (int index = 0; index < maps.length; index++) {
         if (maps[index] != null && maps[index].mapId() < outdatedBefore) {
           drop(index, maps[index]);
+          passEpoch();
         }
       }
     }
+  }
+
+  private static void passEpoch() {
+    ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).incrementEpoch();
+  }
+
+  /** The same test spares an output, and lets its executor go. */
+  private void neverRerunKept(IntStream indexes) {
+    int[] kept = indexes.filter(index -> isKept(listed(index))).toArray();
+    if (kept.length > 0) {
+      Scheduler.neverResubmit(ledger.shuffle, kept);
+    }
+  }
+
+  private boolean isKept(MapStatus status) {
+    Output output = status == null ? null : byMap.get(status.mapId());
+    return output != null && output.isKept();
+  }
+
+  private MapStatus listed(int index) {
+    return withMapStatuses(maps -> maps[index]);
   }
 
   private void enqueue(Output output) {
@@ -200,10 +245,16 @@ final class Outputs extends StatusBase {
     return lacksMap && partitions() > 0 && !origin.isRepeatable();
   }
 
-  /** Decommissioning has moved an output's files. */
+  /** Decommissioning has moved an output's files. Spark would list it again if it was dropped. */
   @Override
   public synchronized void updateMapOutput(long map, BlockManagerId address) {
-    super.updateMapOutput(map, address);
+    Runnable move = () -> super.updateMapOutput(map, address);
+    int dropped = indexOfDropped(map);
+    if (dropped < 0) {
+      move.run();
+    } else if (!enter(dropped, mapStatusesDeleted()[dropped], move)) {
+      return;
+    }
     Output output = byMap.get(map);
     if (output != null && output.status.location().equals(address)) {
       output.places.add(address);
@@ -213,14 +264,32 @@ final class Outputs extends StatusBase {
     }
   }
 
+  /** Negative unless Spark remembers it as the last to be dropped from some place. */
+  private int indexOfDropped(long map) {
+    MapStatus[] dropped = mapStatusesDeleted();
+    for (int index = 0; index < dropped.length; index++) {
+      if (dropped[index] != null && dropped[index].mapId() == map) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** A rollback, as of a barrier stage. No straggler or migration may undo a part of it. */
+  @Override
+  public synchronized void removeOutputsByFilter(Function1<BlockManagerId, Object> isRemoved) {
+    history.outdateBefore(Scheduler.nextTask());
+    super.removeOutputsByFilter(isRemoved);
+  }
+
   private boolean isListed(Output output) {
-    return withMapStatuses(maps -> maps[output.index] == output.status);
+    return listed(output.index) == output.status;
   }
 
   /** Spark calls this only for a fetch failure. */
   @Override
   public synchronized void removeMapOutput(int index, BlockManagerId address) {
-    MapStatus status = withMapStatuses(maps -> maps[index]);
+    MapStatus status = listed(index);
     if (status != null && status.location().equals(address)) {
       Output output = byMap.get(status.mapId());
       if (output != null && output.holding != null && output.holding.state == State.COMPLETE) {
@@ -324,6 +393,7 @@ final class Outputs extends StatusBase {
     if (holding != null) {
       holding.state = State.COMPLETE;
       underWay.remove(holding);
+      neverRerunKept(holding.outputs.stream().mapToInt(output -> output.index));
       ledger.add(new Ledger.Kept(deposit));
       hasChanged = true;
     }
@@ -349,7 +419,7 @@ final class Outputs extends StatusBase {
       }
     }
     if (holding.state == State.ORPHAN) {
-      ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).incrementEpoch();
+      passEpoch();
     }
     ledger.add(new Ledger.Withdrawn(deposit.coflow()));
     bytesDeposited -= deposit.bytes() * deposit.copies();

@@ -3,253 +3,163 @@ package tagflow.spark;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
-import java.util.Objects;
-import java.util.Set;
-import tagflow.spark.Tally.Summary;
 
 /**
- * Counts the rows in a batch of a Python RDD, and hashes them as {@link Digests} does a JVM's,
- * without making their objects.
+ * Cuts a batch of a Python RDD into its rows, since the order of a map's input decides the batches.
  *
- * <p>A batch spells an object that its rows share just once. Each reference to it counts as the
- * object, so that the sum does not depend on how the rows were batched.
+ * <p>It knows of an opcode only its length and how many values it takes. A row is hashed as the
+ * opcodes that make it, with every byte of each. An object that a batch spells only once counts in
+ * each row that refers to it. Python's {@code pickletools} describes the opcodes.
  */
 final class Pickles {
-  /** Only a tuple or a frozen set has more values above one mark. Others come by the thousand. */
-  private static final int LOOSE_MAX = 1 << 14;
+  /** These bound the memory, and the time for rows that share a large object. */
+  private static final int OPCODES_MAX = 1 << 20;
 
-  private static final int SHARED_MAX = 1 << 20;
+  private static final int STEPS_PER_OPCODE = 16;
+  private static final int STEPS_FREE = 1 << 16;
 
-  /**
-   * PySpark's functions that make a class or a type variable again, each with the place of its ID
-   * among their arguments, from the end. The ID is random if a task made the class.
-   */
-  private static final Map<String, Integer> MAKERS =
-      Map.of("_make_skeleton_class", 2, "_make_skeleton_enum", 2, "_make_typevar", 1);
+  private static final Op[] NONE = {};
 
-  /** These fill in what has been made, so a class counts by its contents. */
-  private static final Set<String> FILLERS = Set.of("_class_setstate", "_function_setstate");
-
-  private static final class Value {
+  /** An opcode. One that makes a value stands for it. */
+  private static final class Op {
+    /** Of its bytes, and of how many values it takes. */
     long digest;
 
-    /** Of a string that may name such a function. */
-    String text = "";
+    Op[] takes;
 
-    /** Of a function, and of the result of a filler. */
-    String function = "";
+    /** The next and the last opcode that ran while this value was on top, such as to fill it. */
+    Op next;
+
+    Op last = this;
+
+    /** The latest row that has it, and the place that it has there. */
+    int row = -1;
+
+    int place;
   }
 
-  /** The values above a mark. The oldest are folded into digests, so a long tuple takes no memory. */
-  private static final class Frame {
-    final Deque<Value> loose = new ArrayDeque<>(4);
-    int count;
+  private final ByteBuffer in;
+  private final Op batch = new Op();
+  private final List<Op> stack = new ArrayList<>();
+  private final Deque<Integer> marks = new ArrayDeque<>();
+  private final List<Op> memo = new ArrayList<>();
+  private final List<Op> rows = new ArrayList<>();
+  private final Deque<Op> unseen = new ArrayDeque<>();
+  private int opcodes;
+  private long steps;
 
-    /** The folded items' digest in any order, and in their own. */
-    long sum;
-
-    long ordered;
-
-    void push(Value value) {
-      if (loose.size() == LOOSE_MAX) {
-        fold(1);
-      }
-      loose.addLast(value);
-    }
-
-    /** Takes off the oldest item, of so many values. */
-    void fold(int width) {
-      long digest = 0;
-      for (int part = 0; part < width; part++) {
-        digest = Digests.mix(digest + loose.removeFirst().digest);
-      }
-      sum += digest;
-      ordered = Digests.mix(ordered + digest);
-      count++;
-    }
-
-    Frame foldAll(int width) {
-      if (count > 0 && width > 1) {
-        throw new IllegalArgumentException("too many pairs at once");
-      }
-      while (!loose.isEmpty()) {
-        fold(width);
-      }
-      return this;
-    }
+  private Pickles(byte[] pickle) {
+    in = ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private final Deque<Frame> below = new ArrayDeque<>();
-  private Frame frame = new Frame();
-
-  /** It holds only the values that are {@link #shared}. */
-  private final List<Value> memo = new ArrayList<>();
-
-  private final BitSet shared = new BitSet();
-  private int rows;
-
-  private Pickles(ByteBuffer in) {
-    while (in.hasRemaining()) {
-      int code = in.get() & 0xff;
-      int at = skipArgument(code, in);
-      if (code == 'h' || code == 'j') {
-        shared.set(Objects.checkIndex(memoIndex(code, in, at), at));
-      }
-    }
-    if (shared.cardinality() > SHARED_MAX) {
-      throw new IllegalArgumentException("too many shared objects");
-    }
-  }
-
-  /**
-   * Anything but a list that was pickled with protocol 4 or 5 counts as one row. Python's {@code
-   * pickletools} describes the opcodes.
-   */
-  static Summary summarize(byte[] pickle) {
+  /** What is no list in protocol 4 or 5, or is past the bounds, is one row with all of its bytes. */
+  static long[] digestsOfRows(byte[] pickle) {
     try {
-      var in = ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN);
-      return new Pickles(in).read(in.rewind());
+      return new Pickles(pickle).cut();
     } catch (BufferUnderflowException
         | IllegalArgumentException
         | IndexOutOfBoundsException
         | NoSuchElementException e) {
-      return new Summary(1, Digests.ofBytes(pickle, 0, pickle.length));
+      return new long[] {Digest.of(pickle, 0, pickle.length, 0)};
     }
   }
 
-  private Summary read(ByteBuffer in) {
-    while (true) {
-      int code = in.get() & 0xff;
-      int at = skipArgument(code, in);
-      switch (code) {
-        case '.' -> {
-          if (!isAtBatch() || rows == 0 || in.hasRemaining()) {
-            throw new IllegalArgumentException("no list of rows");
-          }
-          return new Summary(rows, frame.loose.getLast().digest);
-        }
-        case ']' -> push(0);
-        case '(' -> {
-          below.push(frame);
-          frame = new Frame();
-        }
-        // PROTO and FRAME.
-        case 0x80, 0x95 -> {}
-        // MEMOIZE, BINGET and LONG_BINGET.
-        case 0x94 -> memo.add(shared.get(memo.size()) ? frame.loose.getLast() : null);
-        case 'h', 'j' -> frame.push(memo.get(memoIndex(code, in, at)));
-        // APPEND, APPENDS, SETITEM, SETITEMS, ADDITEMS and BUILD.
-        case 'a' -> append(pop(1));
-        case 'e' -> append(popMark());
-        case 's' -> fill(pop(2), 2);
-        case 'u' -> fill(popMark(), 2);
-        case 0x90 -> fill(popMark(), 1);
-        case 'b' -> fill(pop(1), 1);
-        // POP and POP_MARK.
-        case '0' -> discard(pop(1));
-        case '1' -> popMark();
-        // TUPLE and FROZENSET.
-        case 't', 0x91 -> push(withoutId(popMark()).foldAll(1).ordered);
-        default -> {
-          int length = in.position() - at;
-          long digest = code + (length == 0 ? 0 : Digests.ofBytes(in.array(), at, length));
-          Value last = frame.loose.peekLast();
-          Value first = null;
-          for (int part = parts(code); part > 0; part--) {
-            first = frame.loose.removeLast();
-            digest = Digests.mix(digest + first.digest);
-          }
-          Value made = push(digest);
-          // SHORT_BINUNICODE, STACK_GLOBAL and REDUCE.
-          if (code == 0x8c && length > 0 && in.get(at) == '_') {
-            made.text = new String(in.array(), at, length, StandardCharsets.UTF_8);
-          } else if (code == 0x93) {
-            made.function = last.text;
-          } else if (code == 'R' && FILLERS.contains(first.function)) {
-            made.function = first.function;
-          }
+  private long[] cut() {
+    while (in.get(in.position()) != '.') {
+      step();
+    }
+    require(in.remaining() == 1 && marks.isEmpty() && stack.equals(List.of(batch)));
+    long[] digests = new long[rows.size()];
+    for (int row = 0; row < digests.length; row++) {
+      digests[row] = digestOf(row);
+    }
+    return digests;
+  }
+
+  private void step() {
+    int start = in.position();
+    int code = in.get() & 0xff;
+    int length = argumentBytes(code);
+    require(length >= 0);
+    in.position(in.position() + length);
+    switch (code) {
+      // PROTO and FRAME.
+      case 0x80, 0x95 -> {}
+      case '(' -> marks.push(stack.size());
+      // MEMOIZE, BINGET and LONG_BINGET.
+      case 0x94 -> memo.add(top());
+      case 'h' -> stack.add(memo.get(in.get(start + 1) & 0xff));
+      case 'j' -> stack.add(memo.get(in.getInt(start + 1)));
+      // APPEND, APPENDS, SETITEM, SETITEMS, ADDITEMS, BUILD and POP leave no value of their own.
+      case 'a', 'e', 's', 'u', 0x90, 'b', '0' -> {
+        Op op = take(code, start);
+        Op value = top();
+        if (value == batch) {
+          require(code == 'a' || code == 'e');
+          Collections.addAll(rows, op.takes);
+        } else {
+          value.last.next = op;
+          value.last = op;
         }
       }
+      default -> stack.add(code == ']' && stack.isEmpty() ? batch : take(code, start));
     }
   }
 
-  private boolean isAtBatch() {
-    return below.isEmpty() && frame.loose.size() == 1;
+  private Op top() {
+    require(marks.isEmpty() || marks.peek() < stack.size());
+    return stack.get(stack.size() - 1);
   }
 
-  private Frame withoutId(Frame items) {
-    Integer place = frame.loose.isEmpty() ? null : MAKERS.get(frame.loose.getLast().function);
-    if (place != null) {
-      List<Value> arguments = new ArrayList<>(items.loose);
-      items.loose.removeLastOccurrence(arguments.get(arguments.size() - place));
+  private Op take(int code, int start) {
+    require(++opcodes <= OPCODES_MAX);
+    int count = valuesTaken(code);
+    var op = new Op();
+    op.digest = Digest.of(in.array(), start, in.position() - start, count);
+    op.takes = count == 0 ? NONE : new Op[count];
+    while (count > 0) {
+      op.takes[--count] = stack.remove(stack.size() - 1);
     }
-    return items;
+    return op;
   }
 
-  private void discard(Frame item) {
-    if (FILLERS.contains(item.loose.getLast().function)) {
-      fill(item, 1);
+  /** An opcode that comes again counts by its place, so cycles and shared objects are told apart. */
+  private long digestOf(int row) {
+    long digest = 0;
+    int places = 0;
+    for (unseen.push(rows.get(row)); !unseen.isEmpty(); ) {
+      Op op = unseen.pop();
+      require(op != batch && ++steps <= STEPS_FREE + (long) STEPS_PER_OPCODE * opcodes);
+      if (op.row == row) {
+        digest = Digest.join(digest, op.place);
+        continue;
+      }
+      op.row = row;
+      op.place = places++;
+      digest = Digest.join(digest, op.next == null ? op.digest : ~op.digest);
+      if (op.next != null) {
+        unseen.push(op.next);
+      }
+      for (Op value : op.takes) {
+        unseen.push(value);
+      }
     }
+    return digest;
   }
 
-  private Value push(long digest) {
-    Value value = new Value();
-    value.digest = digest;
-    frame.push(value);
-    return value;
-  }
-
-  private Frame pop(int count) {
-    Frame top = new Frame();
-    while (top.loose.size() < count) {
-      top.loose.addFirst(frame.loose.removeLast());
-    }
-    return top;
-  }
-
-  private Frame popMark() {
-    Frame top = frame;
-    frame = below.pop();
-    return top;
-  }
-
-  private void append(Frame items) {
-    if (isAtBatch()) {
-      // Only the order of the rows themselves does not count.
-      frame.loose.getLast().digest += items.foldAll(1).sum;
-      rows += items.count;
-    } else {
-      fill(items, 1);
+  private static void require(boolean isPlain) {
+    if (!isPlain) {
+      throw new IllegalArgumentException("this batch cannot be cut into rows");
     }
   }
 
-  /** Puts items of so many values each into the container that they lay above. */
-  private void fill(Frame items, int width) {
-    Value container = frame.loose.getLast();
-    container.digest = Digests.mix(container.digest + items.foldAll(width).ordered);
-  }
-
-  private static int memoIndex(int code, ByteBuffer in, int at) {
-    return code == 'h' ? in.get(at) & 0xff : in.getInt(at);
-  }
-
-  /** Returns where it starts. */
-  private static int skipArgument(int code, ByteBuffer in) {
-    int length = Math.max(0, argumentBytes(code, in));
-    int at = in.position();
-    in.position(at + length);
-    return at;
-  }
-
-  private static int argumentBytes(int code, ByteBuffer in) {
+  private int argumentBytes(int code) {
     return switch (code) {
       case 0x80, 'K', 'h', 0x82 -> 1;
       case 'M', 0x83 -> 2;
@@ -262,21 +172,22 @@ final class Pickles {
     };
   }
 
-  /** How many values an opcode makes its own from. */
-  private static int parts(int code) {
+  private int valuesTaken(int code) {
     return switch (code) {
       // Numbers.
       case 'K', 'M', 'J', 'G', 0x8a, 0x8b -> 0;
       // Strings and bytes.
       case 'C', 'B', 'X', 0x8c, 0x8d, 0x8e, 0x96 -> 0;
       // Constants, empty containers, and extensions.
-      case 'N', 0x88, 0x89, ')', '}', 0x8f, 0x82, 0x83, 0x84 -> 0;
-      // TUPLE1.
-      case 0x85 -> 1;
-      // TUPLE2, STACK_GLOBAL, REDUCE and NEWOBJ.
-      case 0x86, 0x93, 'R', 0x81 -> 2;
+      case 'N', 0x88, 0x89, ')', ']', '}', 0x8f, 0x82, 0x83, 0x84 -> 0;
+      // TUPLE1, APPEND, BUILD and POP.
+      case 0x85, 'a', 'b', '0' -> 1;
+      // TUPLE2, STACK_GLOBAL, REDUCE, NEWOBJ and SETITEM.
+      case 0x86, 0x93, 'R', 0x81, 's' -> 2;
       // TUPLE3 and NEWOBJ_EX.
       case 0x87, 0x92 -> 3;
+      // TUPLE, FROZENSET, APPENDS, SETITEMS and ADDITEMS take all above a mark.
+      case 't', 0x91, 'e', 'u', 0x90 -> stack.size() - marks.pop();
       default -> throw new IllegalArgumentException("opcode " + code);
     };
   }

@@ -15,14 +15,19 @@ import tagflow.spark.Messages.StageAttempt;
  *
  * <p><b>Changed rows are read only to make again, whole, the only thing that was made from the
  * earlier ones.</b> That is another shuffle, for which the rule then holds in turn, or the results
- * of one RDD, in a job that has none of the old. A cache is never made again. So no answer has parts
- * of two versions, whichever jobs, queries and actions its stages belong to.
+ * of one RDD, in a job that has none of the old. A cache is never made again, nor begun beside
+ * older results, since it is read unasked. So no answer has parts of two versions, whichever jobs,
+ * queries and actions its stages belong to.
+ *
+ * <p>An adaptive plan is never made again either. It has read how many rows there are, and which
+ * partitions have none.
  *
  * <p>An attempt is dated by its first task, since executors keep their lists of a shuffle's maps.
  */
 final class Readers {
   /** A stage attempt. It is whole if its job makes all of its product. See {@link Coverage} for gaps. */
-  private record Reading(Stage stage, long date, String product, boolean isWhole, boolean hasGap) {}
+  private record Reading(
+      Stage stage, long date, String product, boolean isWhole, boolean hasGap, boolean fillsCache) {}
 
   private final Map<StageAttempt, Reading> running = new HashMap<>();
 
@@ -47,25 +52,25 @@ final class Readers {
    *
    * @param outdate discards what tasks below an ID have made of the stage's own shuffle
    */
-  synchronized Serializable admit(Admit request, Stage stage, long changedAt, LongConsumer outdate) {
+  synchronized Serializable admit(
+      Admit request, Stage stage, Attempts maps, LongConsumer outdate) {
+    long changedAt = maps.changedAt();
     Reading reading = running.get(stage.attempt);
-    boolean fillsCache = false;
     if (reading == null) {
       var definition = stage.definition();
       if (definition == null && !stage.hasEnded()) {
         return null;
       }
       reading = reading(stage, definition, request.shuffle());
-      fillsCache = definition != null && Caches.canFill(definition.rdd(), request.shuffle());
     }
     boolean isClear = changedAt == 0 || takeBackResults(changedAt, cause(request));
-    if (!mayRead(reading, changedAt)) {
+    if (maps.hasMisledPlan() || !mayRead(reading, changedAt)) {
       return stage.hasEnded() ? new Declined(Messages.ENDED) : stop(request, stage);
     } else if (!isClear) {
       return null;
     }
     running.put(stage.attempt, reading);
-    if (fillsCache) {
+    if (reading.fillsCache) {
       othersSince = Math.min(othersSince, reading.date);
     }
     if (stage.output() != null) {
@@ -86,14 +91,15 @@ final class Readers {
       Stage stage, org.apache.spark.scheduler.Stage definition, int shuffle) {
     long date = stage.firstTask();
     boolean hasGap = definition != null && Coverage.hasGap(definition.rdd(), shuffle);
+    boolean fillsCache = definition != null && Caches.canFill(definition.rdd(), shuffle);
     if (stage.output() != null) {
-      return new Reading(stage, date, "shuffle " + stage.output(), true, hasGap);
+      return new Reading(stage, date, "shuffle " + stage.output(), true, hasGap, fillsCache);
     } else if (definition instanceof ResultStage job) {
       int partitions = job.rdd().getNumPartitions();
       boolean isWhole = Arrays.stream(job.partitions()).distinct().count() == partitions;
-      return new Reading(stage, date, "RDD " + job.rdd().id(), isWhole, hasGap);
+      return new Reading(stage, date, "RDD " + job.rdd().id(), isWhole, hasGap, fillsCache);
     }
-    return new Reading(stage, date, "stage " + stage.attempt, false, hasGap);
+    return new Reading(stage, date, "stage " + stage.attempt, false, hasGap, fillsCache);
   }
 
   private boolean mayRead(Reading reading, long changedAt) {
@@ -104,7 +110,7 @@ final class Readers {
     int own = reading.stage.attempt.stage();
     boolean hasNoOldResult = own > resultStage || own == resultStage && resultsSince >= changedAt;
     return productSince >= changedAt
-        || reading.product.equals(product) && reading.isWhole && hasNoOldResult;
+        || reading.product.equals(product) && reading.isWhole && hasNoOldResult && !reading.fillsCache;
   }
 
   private void noteMade(Reading reading) {

@@ -51,18 +51,37 @@ record Scheduler(SparkContext spark, boolean givesBackFiles, boolean hasService)
 
   /**
    * While their stage runs, Spark runs a lost executor's finished maps again without asking its
-   * tracker. It passes over the attempts in one set, which has no other effect on a task that has
-   * ended. A map's ID is its task's.
+   * tracker, even if the attempt there had failed. It passes over the attempts in one set, which has
+   * no other effect on a task that has ended.
    */
-  void neverResubmit(long[] maps) {
-    var tasks = (TaskSchedulerImpl) spark.taskScheduler();
+  static void neverResubmit(int shuffle, int[] maps) {
+    var tasks = (TaskSchedulerImpl) active().taskScheduler();
     synchronized (tasks) {
       for (TaskSetManager stage : stagesIn(tasks.rootPool()).toList()) {
-        scala.collection.mutable.HashSet<Object> passedOver =
-            Fields.get(stage, "killedByOtherAttempt");
-        Arrays.stream(maps).filter(stage.taskInfos()::contains).forEach(passedOver::add);
+        if (stage.taskSet().shuffleId().contains(shuffle)) {
+          Arrays.stream(maps).forEach(map -> passOver(stage, map));
+        }
       }
     }
+  }
+
+  private static void passOver(TaskSetManager stage, int map) {
+    scala.collection.mutable.HashSet<Object> passedOver = Fields.get(stage, "killedByOtherAttempt");
+    var index = stage.partitionToIndex().get(map);
+    if (index.isDefined()) {
+      var attempts = stage.taskAttempts()[(Integer) index.get()];
+      attempts.foreach(task -> task.finished() && passedOver.add(task.taskId()));
+    }
+  }
+
+  /** On the thread of Spark's scheduler: whether a job ends in the shuffle, for its statistics. */
+  static boolean isAwaitedByPlan(int shuffle) {
+    var maps = active().dagScheduler().shuffleIdToMapStage().get(shuffle);
+    return maps.isDefined() && maps.get().mapStageJobs().nonEmpty();
+  }
+
+  private static SparkContext active() {
+    return SparkContext$.MODULE$.getActive().get();
   }
 
   /** The pool's own sorted queue leaves out a stage whose tasks have all started. */
@@ -77,7 +96,7 @@ record Scheduler(SparkContext spark, boolean givesBackFiles, boolean hasService)
    * kept map, so if the copies fail too, the stage would have an attempt fewer than without keeping.
    */
   static void forgiveReaders(int shuffle) {
-    var stages = SparkContext$.MODULE$.getActive().get().dagScheduler();
+    var stages = active().dagScheduler();
     var maps = stages.shuffleIdToMapStage().get(shuffle);
     for (var each = stages.stageIdToStage().valuesIterator(); each.hasNext(); ) {
       var stage = each.next();
@@ -89,8 +108,7 @@ record Scheduler(SparkContext spark, boolean givesBackFiles, boolean hasService)
 
   /** Tasks' IDs rise in the order that they start. */
   static long nextTask() {
-    var tasks = SparkContext$.MODULE$.getActive().get().taskScheduler();
-    return ((TaskSchedulerImpl) tasks).nextTaskId().get();
+    return ((TaskSchedulerImpl) active().taskScheduler()).nextTaskId().get();
   }
 
   boolean isBusy(String executor) {

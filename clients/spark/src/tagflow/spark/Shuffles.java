@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import scala.collection.JavaConverters;
@@ -76,13 +77,13 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
       outputs.close();
     }
     var ledger = new Ledger((Integer) shuffle, executors);
-    Origin origin = TagflowShuffleManager.originOf(ledger.shuffle);
-    return empty == null ? null : new Outputs(empty, ledger, origin, release);
+    History history = TagflowShuffleManager.historyOf(ledger.shuffle);
+    return empty == null ? null : new Outputs(empty, ledger, history, release);
   }
 
   void onTallied(Tallied report) {
     if (get(report.shuffle()) instanceof Outputs outputs) {
-      outputs.attempts.noteTally(report.map(), report.tally());
+      outputs.history.attempts.noteTally(report.map(), report.tally());
       outputs.noteTime(report.millis());
     }
   }
@@ -96,22 +97,19 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
     if (stage == null || !(get(request.shuffle()) instanceof Outputs input)) {
       return true;
     }
-    if (input.lacksMapThatMayChange() && !input.readers.hasAdmittedAny()) {
+    History history = input.history;
+    if (input.lacksMapThatMayChange() && !history.readers.hasAdmittedAny()) {
       return new Missing();
+    } else if (!history.attempts.judge()) {
+      return null;
     }
-    input.attempts.judge();
-    return input.readers.admit(
-        request, stage, input.attempts.changedAt(), task -> outdate(stage.output(), task));
-  }
-
-  private void outdate(int shuffle, long task) {
-    if (get(shuffle) instanceof Outputs outputs) {
-      outputs.outdateBefore(task);
-    }
+    LongConsumer outdate =
+        task -> TagflowShuffleManager.historyOf(stage.output()).outdateBefore(task);
+    return history.readers.admit(request, stage, history.attempts, outdate);
   }
 
   void forgetEndedReaders() {
-    all().forEach(shuffle -> shuffle.readers.forgetEnded());
+    TagflowShuffleManager.histories().forEach(history -> history.readers.forgetEnded());
   }
 
   Page read(ReadLedger request) {

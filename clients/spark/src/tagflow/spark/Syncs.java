@@ -2,18 +2,19 @@ package tagflow.spark;
 
 import java.io.File;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.io.CompressionCodec$;
 import org.apache.spark.io.LZ4CompressionCodec;
 import org.apache.spark.network.client.StreamCallbackWithID;
-import org.apache.spark.shuffle.MigratableResolver;
+import org.apache.spark.serializer.SerializerManager;
+import org.apache.spark.shuffle.IndexShuffleBlockResolver;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.util.collection.OpenHashSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,6 @@ import org.slf4j.LoggerFactory;
 final class Syncs {
   private static final Logger LOG = LoggerFactory.getLogger(Syncs.class);
   private static final int PAGE_BYTES = 4096;
-  private static final long POLL_MS = 5;
 
   private Syncs() {}
 
@@ -53,27 +53,19 @@ final class Syncs {
     return !checksItself;
   }
 
-  /** Has the files that Spark migrates to this executor synced, before the driver hears of them. */
-  @SuppressWarnings("deprecation")
-  static void ofMigrations() {
-    // Spark 4 makes it after its plugins.
-    while (SparkEnv.get().shuffleManager() == null) {
-      Daemon.pause(POLL_MS);
+  /**
+   * Has the files that Spark migrates to this executor synced, before the driver hears of them.
+   * Spark's fallback storage takes files only from a resolver of this class.
+   */
+  static final class Resolver extends IndexShuffleBlockResolver {
+    Resolver(SparkConf conf, ConcurrentHashMap<Object, OpenHashSet<Object>> mapsByShuffle) {
+      super(conf, null, mapsByShuffle);
     }
-    var blocks = SparkEnv.get().blockManager();
-    MigratableResolver resolver = blocks.migratableResolver();
-    InvocationHandler handler =
-        (proxy, method, arguments) -> {
-          try {
-            Object result = method.invoke(resolver, arguments);
-            return result instanceof StreamCallbackWithID upload ? new Upload(upload) : result;
-          } catch (InvocationTargetException e) {
-            throw e.getCause();
-          }
-        };
-    Class<?>[] types = {MigratableResolver.class};
-    var syncing = Proxy.newProxyInstance(types[0].getClassLoader(), types, handler);
-    Fields.set(blocks, "migratableResolver", syncing);
+
+    @Override
+    public StreamCallbackWithID putShuffleBlockAsStream(BlockId block, SerializerManager codecs) {
+      return new Upload(super.putShuffleBlockAsStream(block, codecs));
+    }
   }
 
   /** Spark writes it to a draft, whose name starts with the file's, and then renames that. */

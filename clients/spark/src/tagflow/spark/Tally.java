@@ -2,24 +2,24 @@ package tagflow.spark;
 
 import java.io.Serializable;
 
-/** Sums over the rows of one attempt of a map, which do not depend on their order. */
+/** The serialized rows that one attempt of a map gave each partition, in no order. */
 final class Tally implements Serializable {
-  private static final long serialVersionUID = 3;
+  private static final long serialVersionUID = 4;
 
-  /** Some rows: the sum of their {@link Digests}. */
-  record Summary(int rows, long digests) {}
-
-  private long counts;
   private long rows;
+  private long digests;
 
-  void add(int partition, Summary some) {
-    long weight = Digests.mix(partition) | 1;
-    counts += some.rows * weight;
-    rows += some.digests * weight;
+  void add(int partition, long digestOfRow) {
+    rows++;
+    digests += Digest.join(partition, digestOfRow);
+  }
+
+  long rows() {
+    return rows;
   }
 
   /** Whether each partition got the same rows. */
   boolean hasRowsOf(Tally other) {
-    return counts == other.counts && rows == other.rows;
+    return rows == other.rows && digests == other.digests;
   }
 }
