@@ -1,6 +1,6 @@
 //! A reroute deletes no saved copy before its successor is saved.
 
-use tagflow_protocol::request::{Call, Code, Location, Response};
+use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::{CoflowId, SECOND};
 
 use crate::cluster::*;
@@ -76,9 +76,10 @@ fn it_serves_no_other_bytes_than_a_reader_has_had_from_its_successor() {
             assert_eq!(read(&mut cluster, 6, id), Ok(9));
         }
         cluster.ok(5, id, Call::Cancel);
-        match cluster.call(3, id, locate(0, 0)) {
-            Response::Located(Location { original, .. }) => assert!(!was_read && !original),
-            other => assert!(was_read, "{other:?}"),
+        let reads = [3, 6].map(|host| read(&mut cluster, host, id));
+        match was_read {
+            true => assert_eq!(reads, [Err(Code::WrongHost), Ok(9)]),
+            false => assert_eq!(reads, [Ok(0), Err(Code::WrongHost)]),
         }
     }
 }
@@ -122,4 +123,28 @@ fn and_gives_way_to_it_though_a_reader_or_a_restart_comes_between() {
         assert_eq!(read(&mut cluster, 3, id), Ok(9));
         assert_eq!(cluster.stored_bytes(3), 2 * FLOW_BYTES);
     }
+}
+
+#[test]
+fn a_failed_coflow_whose_sources_were_opened_once_is_read_with_no_keeper() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.ok(5, id, Call::Cancel);
+    cluster.sleep(SECOND);
+    cut_off(&mut cluster, 3);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
+}
+
+#[test]
+fn otherwise_only_the_first_read_of_a_flow_needs_them() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(5, id, rerun(0, 0, 1, 7));
+    cluster.sleep(SECOND);
+    cluster.ok(5, id, Call::Cancel);
+    assert_eq!(read(&mut cluster, 3, id), Ok(9));
+    cut_off(&mut cluster, 3);
+    assert_eq!(read(&mut cluster, 3, id), Ok(9));
+    assert_eq!(cluster.refusal(3, id, locate(0, 2)).code, Code::Unavailable);
 }

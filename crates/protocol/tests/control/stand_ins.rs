@@ -317,22 +317,21 @@ fn a_copy_is_proved_alone_when_another_and_every_source_are_gone() {
 }
 
 #[test]
-fn an_old_disk_of_a_failed_coflow_does_not_vouch_that_a_reader_began_with_its_copy() {
-    let (mut cluster, id, backup) = rerun_with_backup();
-    cluster.ok(5, id, Call::Cancel);
-    assert_eq!(read_first(&mut cluster, id), Ok(9));
-    boot_from(&mut cluster, 3, backup);
-    let read = cluster.call(3, id, locate(0, 0));
-    assert!(
-        matches!(
-            read,
-            Response::Located(Location {
-                original: false,
-                ..
-            })
-        ),
-        "{read:?}"
-    );
+fn an_old_disk_of_a_failed_coflow_serves_its_copy_only_if_no_reader_has_had_another() {
+    for was_read in [false, true] {
+        let (mut cluster, id, backup) = rerun_with_backup();
+        cluster.ok(5, id, Call::Cancel);
+        if was_read {
+            assert_eq!(read_first(&mut cluster, id), Ok(9));
+        }
+        boot_from(&mut cluster, 3, backup);
+        let expected = if was_read {
+            Err(Code::Cancelled)
+        } else {
+            Ok(0)
+        };
+        assert_eq!(read_first(&mut cluster, id), expected);
+    }
 }
 
 /// Has host 3 come back with only its first flow, when no source is left.

@@ -18,8 +18,10 @@ mod promises;
 mod refetches;
 mod restored;
 mod stories;
+mod versions;
 mod world;
 
+use std::panic::RefUnwindSafe;
 use std::sync::Mutex;
 use std::thread;
 
@@ -29,18 +31,21 @@ use world::{STARTS, STEPS, Start, Step};
 type Walk = (Start, Vec<Step>);
 
 /// Each walk that makes sense, with the promise that it breaks.
-fn play_all(walks: Vec<Walk>) -> Vec<(Walk, Result<(), String>)> {
+fn play_all<W: Ord + Send + RefUnwindSafe>(
+    walks: Vec<W>,
+    play: impl Fn(&W) -> Option<Result<(), String>> + Sync + RefUnwindSafe,
+    name: impl Fn(&W) -> String + Sync,
+) -> Vec<(W, Result<(), String>)> {
     let (walks, ends) = (Mutex::new(walks.into_iter()), Mutex::new(Vec::new()));
     let next = || walks.lock().unwrap().next();
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().unwrap().get() {
             scope.spawn(|| {
                 while let Some(walk) = next() {
-                    let end = std::panic::catch_unwind(|| play(walk.0, &walk.1));
+                    let end = std::panic::catch_unwind(|| play(&walk));
                     let end = end.unwrap_or(Some(Err("a panic".into())));
                     if let Some(Err(promise)) = &end {
-                        let steps = Vec::from_iter(walk.1.iter().map(|it| format!("{it:?}")));
-                        println!("  '{:?} {}': {promise}", walk.0, steps.join(" "));
+                        println!("  '{}': {promise}", name(&walk));
                     }
                     ends.lock().unwrap().extend(end.map(|it| (walk, it)));
                 }
@@ -50,6 +55,15 @@ fn play_all(walks: Vec<Walk>) -> Vec<(Walk, Result<(), String>)> {
     let mut ends = ends.into_inner().unwrap();
     ends.sort();
     ends
+}
+
+fn name((start, steps): &Walk) -> String {
+    let steps = Vec::from_iter(steps.iter().map(|it| format!("{it:?}")));
+    format!("{start:?} {}", steps.join(" "))
+}
+
+fn depth() -> usize {
+    std::env::var("WALK_STEPS").map_or(3, |it| it.parse().unwrap())
 }
 
 fn share() -> Option<(usize, usize)> {
@@ -76,7 +90,7 @@ fn every_short_walk_keeps_the_promises() {
             Some(Ok(()))
         );
     }
-    let depth = std::env::var("WALK_STEPS").map_or(3, |it| it.parse().unwrap());
+    let depth = depth();
     let mut walks: Vec<Walk> = STARTS.map(|it| (it, Vec::new())).into();
     let mut broken = 0;
     for length in 1..=depth {
@@ -90,7 +104,7 @@ fn every_short_walk_keeps_the_promises() {
             fastrand::Rng::with_seed(1).shuffle(&mut longer);
             longer = longer.into_iter().skip(share - 1).step_by(shares).collect();
         }
-        let ends = play_all(longer);
+        let ends = play_all(longer, |it| play(it.0, &it.1), name);
         println!("{} walks of {length} steps", ends.len());
         broken += ends.iter().filter(|it| it.1.is_err()).count();
         walks.extend(ends.into_iter().filter(|it| it.1.is_ok()).map(|it| it.0));

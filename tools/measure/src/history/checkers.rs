@@ -72,7 +72,7 @@ fn right_bytes(history: &History) -> Breaches {
     let mut breaches = Breaches::new();
     let mut versions = BTreeMap::<Flow, Vec<Content>>::new();
     let mut complete = BTreeSet::new();
-    let (mut first_reads, mut changed) = (BTreeMap::new(), Vec::new());
+    let mut first_reads = BTreeMap::new();
     for (at, event) in history.events() {
         match event {
             Event::Written { flow, content, .. } => {
@@ -90,7 +90,7 @@ fn right_bytes(history: &History) -> Breaches {
                 let first = *first_reads.entry(*flow).or_insert(*content);
                 if first != *content {
                     let detail = format!("{flow:?} read as {first:?}, and then as {content:?}");
-                    changed.push((flow.coflow, (at, detail)));
+                    breaches.push((at, detail));
                 }
                 let sent = versions.entry(*flow).or_default();
                 if !sent.contains(content) {
@@ -112,8 +112,6 @@ fn right_bytes(history: &History) -> Breaches {
             _ => {}
         }
     }
-    changed.retain(|(coflow, _)| complete.contains(coflow));
-    breaches.extend(changed.into_iter().map(|(_, breach)| breach));
     breaches.extend(stored_twice(history, Since::ThisBoot));
     breaches
 }

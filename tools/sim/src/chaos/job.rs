@@ -383,7 +383,11 @@ impl<'a> Job<'a> {
             }
             Phase::Rereading => {
                 let pause = rng.u64(..=2 * pauses.until_healed).min(pauses.until_healed);
-                asks.extend(self.reads(rng, MOST_READS).map(|read| (pause, read)));
+                for read in self.reads(rng, MOST_READS) {
+                    // A failed coflow has had no other reads to compare these with.
+                    asks.extend((!self.is_complete()).then_some((0, read)));
+                    asks.push((pause, read));
+                }
             }
             Phase::Away => asks.push((rng.u64(..=pauses.away.unwrap_or(0)), Ask::Status)),
             Phase::Sweeping => asks.push((0, Ask::Sweep)),

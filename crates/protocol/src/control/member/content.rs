@@ -25,7 +25,7 @@ pub struct Content {
     pub revised: Option<bool>,
     /// See [`Decision::keeps_formers`].
     pub keeps_formers: bool,
-    /// It has passed flows on before the verdict, so another host may have a version that it has replaced since.
+    /// It has passed flows on before the verdict, so its lot may have copies.
     pub has_fed: bool,
 }
 

@@ -70,6 +70,11 @@ impl Members {
                     member.on_proved(cx, all, net, terms)
                 });
             }
+            ToMember::Chosen(readings, elsewhere) => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_chosen(cx, all, net, readings, elsewhere)
+                });
+            }
             ToMember::Excused(excuse) => {
                 self.with(cx, net, ticket, |member, _, _, _| {
                     member.on_excused(from, excuse)

@@ -180,7 +180,7 @@ pub struct Borrowing {
     pub priority: i8,
 }
 
-/// Saved flows that a receiver would give to readers, though it knows of no verdict.
+/// Saved flows that a receiver would give to readers, though it knows of no verdict, or only of a failure.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Readings {
     #[n(0)]
@@ -190,6 +190,9 @@ pub struct Readings {
     pub brief: (Ballot, u32),
     #[n(2)]
     pub flows: Vec<Reading>,
+    /// It knows of the failure, and so has read them back. Any place may ask that.
+    #[n(3)]
+    pub are_choices: bool,
 }
 
 /// How much a host knows of a flow that a reader wants.

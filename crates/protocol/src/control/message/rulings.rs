@@ -67,7 +67,12 @@ impl Record {
             {
                 Err(released())
             }
-            Op::Locate(_, _, Some(readings)) if readings.ticket != self.ticket => Err(not_found()),
+            Op::Locate(_, _, Some(it))
+                if it.ticket != self.ticket
+                    && !(it.are_choices && it.ticket.is_copy_of(self.ticket)) =>
+            {
+                Err(not_found())
+            }
             _ => Ok(()),
         }
     }

@@ -78,6 +78,9 @@ pub enum ToMember {
     /// A holder's answer to that.
     #[n(27)]
     SavedTerms(#[n(0)] Vec<Reading>),
+    /// A failed coflow's log has these readings. The other flows have none, and are first to be read on those hosts.
+    #[n(40)]
+    Chosen(#[n(0)] Vec<Reading>, #[n(1)] Vec<(FlowId, HostId)>),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -64,8 +64,8 @@ const LOST: u64 = 7 << 32;
 
 const DROPPED: u64 = 8 << 32;
 
-/// A flow that was read before the verdict, with its [`content_term`](crate::control::record::sums::content_term).
-/// The coflow cannot complete with other bytes in it.
+/// A flow that was read before the verdict or after a failure, with its [`content_term`](crate::control::record::sums::content_term).
+/// The coflow neither completes with other bytes in it, nor serves any.
 pub type Reading = (FlowId, Digest);
 
 /// A reading of the logical clock in milliseconds, wrapping, as every control datagram carries it.
@@ -382,6 +382,11 @@ impl Log {
         let mut positions = Vec::from_iter(first.map(|_| 0).into_iter().chain(later));
         positions.sort_unstable();
         positions
+    }
+
+    /// Whether any source has been opened again, and so may have been sent in two versions.
+    pub fn has_reopenings(&self) -> bool {
+        self.later.range(REOPENINGS..RECEIPTS).next().is_some()
     }
 
     pub fn has_pages_of_readings(&self, count: usize) -> bool {

@@ -202,7 +202,7 @@ impl Steward {
                 | Hold::Inventory(_),
                 _,
             ) if record.released => Err(record::released()),
-            (Hold::Readings(_), _) if !decided => return None,
+            (Hold::Readings(_), _) if record.takes_readings() => return None,
             (Hold::Confirm | Hold::Readings(_), Some(crew)) => {
                 crew.confirm(cx, &record, held.from);
                 if held.first_write > self.term.chosen.number {

@@ -1,15 +1,16 @@
 //! Records the bytes that readers get before the verdict, so that the coflow completes with no others.
 //!
 //! Only the register outlasts every receiver. Each share lists its flows' readings, and a receiver
-//! counts no copy that differs from one.
+//! counts no copy that differs from one. After a failure they [choose](super::choices) among versions.
 
 use super::Steward;
+use super::choices::Choices;
 use super::held::{Held, Hold, Topic, all_of};
 use super::quota::check_readings;
 use crate::control::context::turns::{Turn, most_readings};
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::Answer;
-use crate::control::record::{Entry, Reading};
+use crate::control::record::{Entry, Reading, SharedRecord};
 use crate::request::{Code, Error};
 use crate::{Nanos, earlier};
 
@@ -22,7 +23,8 @@ const LEAST_READINGS: usize = 16;
 /// The last write of readings. Those that come meanwhile share the next.
 #[derive(Default)]
 pub struct Recording {
-    write: u32,
+    pub write: u32,
+    pub choices: Option<Box<Choices>>,
     /// The next one's turn among those of this host's coflows.
     turn: Option<Box<Turn>>,
     /// When to tell the calls that wait for a turn not to give up.
@@ -66,9 +68,9 @@ impl Steward {
 
     /// Returns whether it has dealt with some calls.
     fn take_turn(&mut self, cx: &mut Context) -> bool {
-        let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
-        let is_wanted = undecided && self.next_readings(0).0 > 0;
-        let Some(crew) = self.crew.as_ref().filter(|_| is_wanted) else {
+        let is_wanted = |it: &&SharedRecord| it.takes_readings() && self.next_readings(0).0 > 0;
+        let record = self.term.value.as_ref().filter(is_wanted).cloned();
+        let Some((crew, record)) = self.crew.as_ref().zip(record) else {
             self.recording.end_turn(cx, 0);
             self.recording.remind_at = None;
             return false;
@@ -93,20 +95,35 @@ impl Steward {
         };
         let (calls, mut flows) = (self.next_readings(turn.room).0, Vec::new());
         let mut receivers = Vec::new();
-        let refusal = (self.term.value.as_ref())
-            .and_then(|it| check_readings(cx, &it.tenant, self.holding).err());
+        let has_failed = record.failure().is_some();
+        // A failed coflow's readers have no verdict to wait for.
+        let refusal = check_readings(cx, &record.tenant, self.holding).err();
+        let refusal = refusal.filter(|_| !has_failed);
         for place in Vec::from_iter(self.held.awaiting(all_of(Topic::Turn)).take(calls)) {
             let mut held = self.held.take(place);
-            held.hold = match &mut held.hold {
-                _ if let Some(refusal) = &refusal => Hold::Error(refusal.clone()),
-                Hold::Readings(readings) if crew.has_briefed(held.from, readings.brief) => {
-                    flows.append(&mut readings.flows);
+            let is_briefed = |brief| (self.crew.iter()).any(|it| it.has_briefed(held.from, brief));
+            let taken = match held.hold {
+                _ if let Some(refusal) = &refusal => Err(refusal.clone()),
+                Hold::Readings(it) if has_failed && it.are_choices => {
+                    self.choose(&record, held.from, *it)
+                }
+                // It hears of the failure, and asks again if it must.
+                Hold::Readings(_) if has_failed => Ok(Vec::new()),
+                Hold::Readings(readings) if !readings.are_choices && is_briefed(readings.brief) => {
                     receivers.push(held.from);
-                    held.write = self.term.touch();
-                    Hold::Confirm
+                    Ok(readings.flows)
                 }
                 // It may not know of a reroute, or of what an earlier boot gave its readers.
-                _ => Hold::Error(Error::new(Code::Conflict, "the host has an old share")),
+                _ => Err(Error::new(Code::Conflict, "the host has an old share")),
+            };
+            held.hold = match taken {
+                Ok(mut taken) => {
+                    flows.append(&mut taken);
+                    held.write = self.term.touch();
+                    self.recording.write = held.write;
+                    Hold::Confirm
+                }
+                Err(error) => Hold::Error(error),
             };
             self.held.put(place, held.first_cues(), held);
         }

@@ -2,7 +2,7 @@
 //!
 //! Such a *former copy* may be the flow's last, since its source can be gone. So it waits on the
 //! [shelf](super::shelf) until the coflow is complete, and the steward has had its successor read back.
-//! After a failure it is served like any other saved flow. One of a saved batch is also sent to its new receiver.
+//! After a failure it is served like any other saved flow, unless the record chooses another version. One of a saved batch is also sent to its new receiver.
 
 use std::collections::BTreeSet;
 

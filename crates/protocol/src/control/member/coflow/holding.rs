@@ -218,7 +218,8 @@ impl Member {
     pub fn sends_on(&self, cx: &Context, flow: FlowId) -> bool {
         let is_not_coming = self.failure().is_some() || self.refusal_of(cx, flow).is_some();
         let may_be_served = self.batches.is_none() || self.is_saved_batch(flow.batch);
-        is_not_coming && may_be_served && self.copy_of(flow).is_none()
+        (is_not_coming && may_be_served && self.copy_of(flow).is_none())
+            || self.is_chosen_elsewhere(flow)
     }
 
     /// Whether it waits for its disk to read the flow.
@@ -255,6 +256,9 @@ impl Member {
             return self.availability_as_read(cx, flow);
         }
         match self.availability(cx, flow) {
+            Availability::Now(..) if self.is_contested() && !self.may_be_read(flow) => {
+                self.availability_as_read(cx, flow)
+            }
             Availability::Now(
                 key,
                 FlowMeta {

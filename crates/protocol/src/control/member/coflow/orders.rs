@@ -361,9 +361,11 @@ impl Member {
                 net.close_and_count(self.ticket);
                 self.sources.close_all(cx, (net, &mut all.tokens));
             }
-            if self.derived_from.is_some() {
+            if self.batches.is_none() {
                 self.content.revised = decision.revised;
-            } else if self.content.has_fed || !self.content.first_hand {
+                self.forget_unrecorded();
+            }
+            if self.derived_from.is_none() && (self.content.has_fed || !self.content.first_hand) {
                 // Its lot may have copies, which are now compared with it.
                 self.report_at = Some(cx.now());
             }

@@ -2,6 +2,8 @@
 //!
 //! This host may have been replaced without knowing, and it may lose its memory and its disk. Either
 //! way, whoever has the flow next is told what was read, and counts no other copy.
+//!
+//! The same holds after a failure, at every place, if some flow [may have two versions](crate::control::steward::choices).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,9 +15,11 @@ use crate::control::member::resources::Resources;
 use crate::control::message::Readings;
 use crate::control::record::Reading;
 use crate::control::register::Ballot;
+use crate::control::shares::routes::wrong_host;
 use crate::io::FlowCopy;
 use crate::request::{Code, Location, Response};
-use crate::{Digest, FlowId, FlowMeta, Stamp};
+use crate::transport::Port;
+use crate::{Digest, FlowId, FlowMeta, HostId, Stamp};
 
 #[derive(Default)]
 pub struct Read {
@@ -26,6 +30,10 @@ pub struct Read {
     asked: Option<Readings>,
     /// The flows that a loan has asked for, until it gets them.
     borrowed: BTreeSet<FlowId>,
+    /// After a failure, the copies that have been read back for their first readers.
+    read_back: BTreeSet<(FlowId, u8)>,
+    /// The flows whose first readers have been sent to another host.
+    elsewhere: BTreeSet<FlowId>,
 }
 
 impl Read {
@@ -64,6 +72,44 @@ impl Member {
         }
     }
 
+    /// The register has chosen these versions, of a coflow that has failed.
+    pub fn on_chosen(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        readings: Vec<Reading>,
+        elsewhere: Vec<(FlowId, HostId)>,
+    ) {
+        for (flow, host) in elsewhere {
+            let read = self.read.get_or_insert_default();
+            read.borrowed.remove(&flow);
+            read.elsewhere.insert(flow);
+            (all.readers).refuse(cx, self.key_of(flow), &wrong_host(flow, host));
+        }
+        for &(flow, _) in &readings {
+            all.supplies.on_settled(self.key_of(flow));
+        }
+        self.add_readings(readings);
+        self.settle(cx, all, net);
+    }
+
+    /// Whether the coflow has failed, and other places may have other versions of its flows. A saved batch has one.
+    pub(super) fn is_contested(&self) -> bool {
+        self.failure().is_some() && self.batches.is_none() && self.content.revised != Some(false)
+    }
+
+    /// The coflow has failed, so what this host has only asked to record binds it no more.
+    pub(super) fn forget_unrecorded(&mut self) {
+        if let Some(read) = &mut self.read {
+            read.terms.retain(|_, it| it.1);
+        }
+    }
+
+    pub(super) fn is_chosen_elsewhere(&self, flow: FlowId) -> bool {
+        (self.read.iter()).any(|it| it.elsewhere.contains(&flow)) && !self.may_be_read(flow)
+    }
+
     fn reading(&self, flow: FlowId) -> Option<(Digest, bool)> {
         let read = self.read.as_ref().filter(|_| !self.is_complete())?;
         read.terms.get(&flow).copied()
@@ -84,7 +130,8 @@ impl Member {
     pub fn may_be_read(&self, flow: FlowId) -> bool {
         match &self.batches {
             Some(batches) => self.is_complete() || batches.is_saved(flow.batch),
-            None => self.is_decided() || self.reading(flow).is_some_and(|(_, recorded)| recorded),
+            None if self.is_decided() && !self.is_contested() => true,
+            None => self.reading(flow).is_some_and(|(_, recorded)| recorded),
         }
     }
 
@@ -93,7 +140,7 @@ impl Member {
         self.batches.is_none() && self.derived_from.is_none() && !self.is_decided()
     }
 
-    /// Such a receiver takes a loan for a reader.
+    /// Such a receiver takes a loan for a reader, and so does any place of a contested flow.
     pub(super) fn availability_as_read(&mut self, cx: &mut Context, flow: FlowId) -> Availability {
         self.content.has_readers = true;
         let Some(Location {
@@ -116,8 +163,7 @@ impl Member {
             return Availability::Now(key, FlowMeta { length, stamp });
         }
         read.borrowed.insert(flow);
-        read.waiting.insert(flow);
-        cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
+        self.queue_reading(cx, flow);
         Availability::Later
     }
 
@@ -130,11 +176,24 @@ impl Member {
             }
             return;
         }
+        self.queue_reading(cx, flow);
+    }
+
+    fn queue_reading(&mut self, cx: &mut Context, flow: FlowId) {
+        // To choose a damaged copy would bar the sound ones. Its readers come here again once it has been read.
+        if let Some(copy) = self.copy_of(flow).filter(|_| self.is_contested()) {
+            if (self.read.get_or_insert_default().read_back).insert((flow, copy.number)) {
+                self.reread(cx, flow, copy);
+            }
+            if self.copies.is_being_read(flow, copy) {
+                return;
+            }
+        }
         self.read.get_or_insert_default().waiting.insert(flow);
         cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
     }
 
-    /// The flows whose readers wait for the register, and need not once there is a verdict.
+    /// The flows whose readers wait for the register, to be looked at again once there is a verdict.
     pub(super) fn take_unrecorded(&mut self) -> BTreeSet<FlowId> {
         let Some(read) = &mut self.read else {
             return BTreeSet::new();
@@ -161,14 +220,17 @@ impl Member {
         let firsts = std::iter::from_fn(|| waiting.pop_first());
         let flows = firsts.filter(is_wanted).filter_map(reading);
         let flows = Vec::from_iter(flows.take(most_readings(cx.link().pace())));
+        let is_open = !self.is_decided();
         let read = self.read.as_mut().filter(|_| !flows.is_empty())?;
         read.waiting = waiting;
-        read.terms
-            .extend(flows.iter().map(|&(flow, term)| (flow, (term, false))));
+        if is_open {
+            (read.terms).extend(flows.iter().map(|&(flow, term)| (flow, (term, false))));
+        }
         read.asked = Some(Readings {
             ticket: self.ticket,
             brief,
             flows,
+            are_choices: !is_open,
         });
         let asked = read.asked.clone();
         // The steward must not go by an earlier sum once these bytes have been read.
@@ -180,13 +242,23 @@ impl Member {
         Some((self.term()?, self.brief_serial))
     }
 
+    fn ask_again_for(&mut self, cx: &mut Context, asked: &Readings) {
+        for &(flow, _) in &asked.flows {
+            if !self.may_be_read(flow) {
+                self.queue_reading(cx, flow);
+            }
+        }
+    }
+
     pub fn end_readings(&mut self, cx: &mut Context, all: &mut Resources, response: Response) {
         let Some(asked) = self.read.as_mut().and_then(|read| read.asked.take()) else {
             return;
         };
         let mut next_at = cx.now();
         match response {
-            _ if self.is_decided() => {}
+            _ if self.is_decided() && !self.is_contested() => {}
+            // The steward has said what it chose, unless it took them before the failure.
+            Response::Status(_) if self.is_contested() => self.ask_again_for(cx, &asked),
             Response::Status(status) if status.verdict.is_none() => {
                 for (flow, term) in asked.flows {
                     let terms = &mut self.read.get_or_insert_default().terms;
@@ -207,9 +279,7 @@ impl Member {
                     next_at += cx.link().patience() / 10;
                     self.tie.seek(next_at);
                 }
-                let flows = asked.flows.iter().map(|it| it.0);
-                let unrecorded = Vec::from_iter(flows.filter(|&it| !self.may_be_read(it)));
-                self.read.get_or_insert_default().waiting.extend(unrecorded);
+                self.ask_again_for(cx, &asked);
             }
         }
         if self

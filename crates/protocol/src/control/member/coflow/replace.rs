@@ -331,6 +331,9 @@ impl Member {
             .drop_copy(cx, all, net, flow)
             .and_then(|copy| copy.sender);
         if self.failure().is_some() {
+            // Another place has the version that was chosen.
+            self.content.first_hand = false;
+            self.report_now(cx);
             self.try_spares(cx, all, net, flow);
         } else if !self.is_decided() && self.disinherit(flow) {
             self.fetch_at = Some(cx.now());

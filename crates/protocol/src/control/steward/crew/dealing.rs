@@ -318,12 +318,7 @@ impl Crew {
 
     /// Once the coflow is complete, they only prove copies. A steward of 0.3.0 may
     /// have let it complete with other bytes.
-    pub(super) fn readings(
-        &mut self,
-        log: &Log,
-        len: u32,
-        record: &Record,
-    ) -> BTreeMap<FlowId, Digest> {
+    pub fn readings(&mut self, log: &Log, len: u32, record: &Record) -> BTreeMap<FlowId, Digest> {
         let mut read = BTreeMap::new();
         if record.verdict == Some(Verdict::Complete) {
             read.extend(self.batches.iter().flat_map(|it| it.kept_terms()));

@@ -53,6 +53,13 @@ pub enum Cover {
     Succeeded,
 }
 
+impl Cover {
+    /// Whether a witness with another version of a flow will do, unless the record has chosen one.
+    fn goes_by_names(&self) -> bool {
+        matches!(self, Self::Within(_) | Self::Succeeded)
+    }
+}
+
 /// The gate's word that the coflow can do without a place.
 pub struct Clearance {
     place: Place,
@@ -106,6 +113,8 @@ pub struct Gate {
     cleared_at: Option<Nanos>,
     /// How often the keepers have taken too long to choose that.
     lapses: u32,
+    /// The places whose versions a write is [choosing](crate::control::steward::choices). No witness knows of that yet.
+    pub choosers: BTreeSet<(HostId, Ticket)>,
 }
 
 struct Hearing {
@@ -185,6 +194,29 @@ impl Gate {
         all.map(|it| it.0.place.lot).collect()
     }
 
+    /// The witness on whose word the place has been let go with a flow, perhaps of another version.
+    pub fn successor_for(&self, place: (HostId, Ticket), flow: FlowId) -> Option<HostId> {
+        let granted = self.hearings.iter().filter(|(wish, it)| {
+            (wish.place.host, wish.place.ticket) == place
+                && it.is_granted
+                && it.cover.goes_by_names()
+        });
+        granted.map(|it| it.1).find_map(|hearing| {
+            let mut needed = hearing.needed.iter().flatten();
+            let (&lot, _) = needed.find(|it| it.1.binary_search(&flow).is_ok())?;
+            let mut witnesses = hearing.witnesses.iter().map(|it| it.question.place);
+            Some(witnesses.find(|it| it.lot == lot)?.host)
+        })
+    }
+
+    /// Has the place's witnesses heard afresh, once they know of the choice that it is making.
+    pub fn await_choice(&mut self, place: (HostId, Ticket)) {
+        self.choosers.insert(place);
+        self.hearings.retain(|wish, it| {
+            (wish.place.host, wish.place.ticket) != place || !it.cover.goes_by_names()
+        });
+    }
+
     /// Whether the hosts whose places the last write has taken may delete their flows. Any others ask again.
     pub fn take_clearance(&mut self, cx: &Context) -> bool {
         let Some(at) = self.cleared_at.take() else {
@@ -236,6 +268,11 @@ impl Crew {
             return Some(Clearance { place, witnesses });
         } else if record.has_gone_back() {
             // The place may have flows that no share names, and so no list.
+            return None;
+        } else if cover.goes_by_names()
+            && (self.holders_mut().gate.choosers).contains(&(place.host, place.ticket))
+        {
+            self.holders_mut().look_again(cx, place.lot);
             return None;
         }
         let known = self.holders_mut().gate.hearings.remove(&wish);

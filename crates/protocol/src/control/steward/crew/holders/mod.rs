@@ -5,6 +5,7 @@
 //! and [`feeding`] finds each holder the flows that it lacks.
 
 mod briefing;
+mod choices;
 mod departures;
 mod feeding;
 mod formers;
