@@ -140,7 +140,7 @@ That overturned two guesses from reading the traces: 5076000719 and 4276000119 l
 | 5076000078, 5003001094 | The same | The same | The read ends, with a `data_lost` that names the copy and `tagflow rescue`. In the first, no sum could prove it: the rest of its lot and a sibling were lost, and their sources had changed. The checker calls that wrong, unless the copy is an old disk's |
 | 5020000366 | A wiped host never finished its recovery | Not traced. It passes with those fixes, of which only the review of a loss at each vote concerns keepers | |
 | 1076000922 | `conflict` for an issued ID | Its submission overtook the issuer's word | Fixed in the third round: `an_issued_id_is_then_admitted_though_its_submission_overtakes_the_issuers_word` |
-| 4076001134, 3000800280, 4200800958 | That, and `conflict` for a client's own ID | All clocks had been fast, and keepers had restarted. A move then makes their doubt of earlier IDs lasting | The second is as `docs/failures.md` says, and stays a known issue |
+| 4076001134, 3000800280, 4200800958 | That, and `conflict` for a client's own ID | All clocks had been fast, and keepers had restarted. A move without one voter then makes their doubt of earlier IDs lasting | The second is as `docs/failures.md` says, and stays a known issue |
 | 1076000638, 3000800295, 5076000240 | `conflict` for a reroute | Its receiver had handed its flows over, as `docs/copies.md` says | The checker was wrong |
 | 4276001087 | `host_lost` from a host that ran | A source that is a saved flow had no room on its sender for the host timeout | The checker was wrong: it had judged that very refusal true |
 
@@ -156,3 +156,10 @@ Seeds 5001002324, 5002000809, 5002001736 and 5004000045 no longer failed on 2d06
 
 Of the shelved work's excuses we took three, each narrower. A handed-over receiver's reroute may be refused only if the client had heard no verdict. An own ID needs fast clocks. A `host_lost` for lack of room must name the host that refused.
 We left out a longer wait for a hung disk, a coflow that the checker cannot see, and `MoveAtRisk`.
+
+### Fresh seeds
+
+The first 1,900, from all ranges, broke no promise. They ran with the fix for late writes, and before the other two.
+
+Seed 4282000157 then failed, just after those fixes. A hung disk had blocked the root for two minutes, in which its stewards beat each other and doubled their rests, up to 16 s. A steward forgets those defeats when a voter or an epoch comes, and a disk that answers again brings neither. So a wiped voter's confirmation waited 12 s in a resting steward's queue, and its group took no new ID meanwhile.
+To forget the defeats on any sign that a rival's write was chosen should end that. It is not built.

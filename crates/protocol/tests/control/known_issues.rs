@@ -3,12 +3,12 @@
 use tagflow_protocol::SECOND;
 use tagflow_protocol::control::membership::{Change, Groups};
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::{Call, Verdict};
+use tagflow_protocol::request::{Call, Code, Verdict};
 
 use crate::cluster::*;
 use crate::membership::change_list;
 use crate::moves::{admit, ask};
-use crate::proof::{complete, drop_tombstones, forgetful};
+use crate::proof::{TOMBSTONES, bury, complete, drop_tombstones, forgetful};
 use crate::reroutes::flows_received;
 
 #[test]
@@ -170,4 +170,24 @@ fn keepers_whose_clocks_stay_as_far_back_as_their_disks_admit_no_id_twice() {
     cluster.sleep(7 * 3_600 * SECOND);
     let answer = ask(&mut cluster, 0, &[id], open()).remove(0);
     assert!(answer.is_err(), "a known issue");
+}
+
+/// The keepers still have every tombstone, but a recall brings only the latest, and a move without one of them
+/// makes that doubt last.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_restart_and_a_move_after_fast_clocks_refuse_no_own_id() {
+    let (mut cluster, lead_ms) = (forgetful(4), 8 * 3_600_000);
+    cluster.clock_jumps = (0..4).map(|host| (host, lead_ms * 1_000_000)).collect();
+    bury(&mut cluster, TOMBSTONES / 8, lead_ms);
+    (0..4).for_each(|host| cluster.boot(host));
+    cluster.sleep(10 * SECOND);
+    cluster.clock_jumps.clear();
+    cluster.kill(3);
+    change_list(&mut cluster, 0..3);
+    cluster.sleep(10 * SECOND);
+    let own = cluster.id();
+    let answer = &ask(&mut cluster, 0, &[own], open())[0];
+    assert!(*answer != Err(Code::Conflict), "a known issue");
+    assert!(answer.is_ok(), "{answer:?}");
 }
