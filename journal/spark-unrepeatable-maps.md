@@ -55,3 +55,10 @@ So only Spark's own classes are trusted now, including those that an expression 
 
 A scan's partial `first`, list or sum of doubles was called repeatable, since its input has one order. But a map that spills merges its groups in another, and where it spills depends on its neighbours' memory.
 So only counts, extremes, and sums and averages with no double in their buffer are repeatable now. This was seen by reading. It costs `dropDuplicates` a deposit of its scans.
+
+`study revenue deduplicated --systems stock never auto --workers 3 --cores 1 --rounds 3` then gave these, on five cores of a busy machine. Keeping costs less time than the runs differ by, and doubles the daemons' bytes for `deduplicated`.
+
+| Seconds: median and range | Stock | `keep=never` | Default | CPU-seconds of the three | GB by the daemons, without and with keeping |
+|---|---|---|---|---|---|
+| `revenue` | 4.52 (4.45 to 7.93) | 4.34 (4.29 to 8.02) | 4.40 (4.28 to 5.90) | 16.0, 16.5, 15.5 | 0.19, 0.23 |
+| `deduplicated` | 7.64 (6.93 to 7.80) | 7.48 (7.04 to 9.11) | 7.69 (7.59 to 8.11) | 25.0, 26.5, 28.8 | 0.33, 0.66 |
