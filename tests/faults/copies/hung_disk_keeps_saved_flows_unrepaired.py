@@ -11,6 +11,7 @@ With --control the disk gives errors. It needs root, FUSE and loop devices.
 import errno
 import os
 from collections import Counter
+from pathlib import Path
 
 from addressed import Site
 from device import Device, Image
@@ -32,10 +33,14 @@ def is_out_of_use():
 
 
 def first_disk_has_all():
-    stored = b"".join(open(it, "rb").read() for it in c.segments("a/d", RECEIVER))
-    return all(
-        flow[at : at + 8] in stored for flow in data + batch for at in (5000, -5000)
-    )
+    try:
+        stored = b"".join(Path(it).read_bytes() for it in c.segments("a/d", RECEIVER))
+    except FileNotFoundError:
+        # A released flow's segment has gone since the listing.
+        return False
+    # One of two runs of bytes may be cut between pieces.
+    ends = (flow[at : at + 16] for flow in data + batch for at in (5000, -5000))
+    return all(end[:8] in stored or end[8:] in stored for end in ends)
 
 
 with Site(6) as c:

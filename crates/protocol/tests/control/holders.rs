@@ -749,3 +749,60 @@ fn a_copy_gets_a_flow_again_though_its_request_overtakes_its_acknowledgement() {
         );
     }
 }
+
+#[test]
+fn a_reroute_back_to_the_receiver_stands_whenever_it_comes() {
+    for events in 0.. {
+        let mut cluster = Cluster::new(8);
+        let id = complete(&mut cluster, 1);
+        delete_sources(&mut cluster);
+        cluster
+            .record_times
+            .extend((0..8).map(|it| (it, 5 * MILLISECOND)));
+        cluster.ok(5, id, reroute(0, &[], &[(2, 6)]));
+        (0..events).for_each(|_| _ = cluster.step(cluster.now + SECOND));
+        let has_moved = holders(&cluster, 0) == [6];
+        cluster.ok(5, id, reroute(1, &[], &[(6, 2)]));
+        cluster.sleep(20 * SECOND);
+        assert_eq!(holders(&cluster, 0), [2], "after {events} events");
+        if has_moved {
+            break;
+        }
+    }
+}
+
+#[test]
+fn an_heir_that_lacks_a_flow_can_leave_once_another_has_more() {
+    for has_failed in [false, true] {
+        let mut cluster = Cluster::new(8);
+        let (id, batch) = (cluster.id(), shuffle(&[0, 1], &[2]));
+        cluster.ok(5, id, open());
+        cluster.ok(5, id, Call::Add { number: 0, batch });
+        cluster.sleep(SECOND);
+        if has_failed {
+            cluster.ok(5, id, Call::Cancel);
+        }
+        set_capacities(&mut cluster, [0, 1, 5], FLOW_BYTES / 2);
+        start_moving(&mut cluster, 2);
+        cluster.sleep(20 * SECOND);
+        let heir = second(&cluster);
+        cluster.kill(2);
+        start_moving(&mut cluster, heir);
+        cluster.sleep(20 * SECOND);
+        let full = holders(&cluster, 0);
+        assert_eq!(full.len(), 2);
+        let others = [3, 4, 6, 7].into_iter().filter(|it| !full.contains(it));
+        set_capacities(&mut cluster, others, FLOW_BYTES / 2);
+        let (key, _) = cluster
+            .disks
+            .get_mut(&heir)
+            .unwrap()
+            .flows
+            .pop_first()
+            .unwrap();
+        cluster.on(heir, |it, now| it.handle_damage(now, key));
+        cluster.sleep(20 * SECOND);
+        assert_eq!(unmoved(&cluster, heir), Some(0), "failed: {has_failed}");
+        assert_eq!(holders(&cluster, 0).len(), 1);
+    }
+}

@@ -6,7 +6,7 @@ use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 use crate::cluster::*;
 use crate::holders::*;
 use crate::readings::read;
-use crate::reroutes::{completes, cut_off, fails, rerun};
+use crate::reroutes::{completes, cut_off, fails, rerun, saved_and_open};
 
 /// Hosts 0 and 1 have sent to host 2 some time ago, and it has passed that on.
 fn copied_and_open(cluster: &mut Cluster) -> CoflowId {
@@ -187,4 +187,76 @@ fn no_copy_is_deleted_for_a_witness_whose_disk_stops_after_its_read_back() {
     start_moving(&mut cluster, 2);
     cluster.sleep(10 * SECOND);
     assert!(holders(&cluster, 0).len() == 2 && unmoved(&cluster, 2) == Some(1));
+}
+
+#[test]
+fn a_failed_coflows_holder_whose_disk_has_died_is_not_whole() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.ok(5, id, Call::Cancel);
+    assert_eq!(whole_ones(&mut cluster, id), [3, 4]);
+    cluster.reread_time = SECOND;
+    die(&mut cluster, 3);
+    assert_eq!(whole_ones(&mut cluster, id), [4]);
+}
+
+#[test]
+fn a_short_stage_waits_for_no_probe() {
+    for spare_copies in [0, 1] {
+        let mut cluster = Cluster::new(8);
+        cluster.hung_disks.extend(0..8);
+        cluster.caller.spare_copies = spare_copies;
+        let (began, id) = (cluster.now, cluster.submit(5, shuffle(&[0, 1], &[2, 3])));
+        let status = cluster.ok(5, id, Call::Wait);
+        assert_eq!(
+            (status.verdict, status.risks),
+            (Some(Verdict::Complete), vec![])
+        );
+        assert!(cluster.now < began + 500 * MILLISECOND);
+    }
+}
+
+/// Each holder loses a flow or none, may restart, and is cut off for a time or not. Nobody reads.
+#[test]
+fn holders_that_lack_different_flows_mend_each_other_whatever_became_of_the_sources() {
+    for case in 0..3 * 64 {
+        let has = |bit: u32| case >> bit & 1 == 1;
+        let mut cluster = Cluster::new(8);
+        let id = copied_and_open(&mut cluster);
+        if has(0) {
+            cluster.files.insert("rerun".into(), Some(9));
+            cluster.ok(5, id, rerun(0, 0, 0, 6));
+        }
+        cluster.ok(5, id, Call::Seal);
+        completes(&mut cluster, id);
+        cluster.sleep(5 * SECOND);
+        let source = [None, Some(7), Some(0)][case as usize / 64];
+        (cluster.files).extend(["data-0", "data-1", "rerun"].map(|it| (it.into(), source)));
+        let pair = [2, second(&cluster)];
+        if has(1) {
+            cut_off(&mut cluster, pair[usize::from(has(2))]);
+        }
+        for (at, host) in (0..2).zip(pair) {
+            let (index, flows) = (
+                at ^ u32::from(has(3)),
+                &mut cluster.disks.get_mut(&host).unwrap().flows,
+            );
+            let (key, _) = (flows.extract_if(.., |key, _| key.with_copy(0).flow.index == index))
+                .last()
+                .unwrap();
+            match has(4 + at) {
+                true => cluster.boot(host),
+                false => cluster.on(host, |it, now| it.handle_damage(now, key)),
+            }
+        }
+        cluster.sleep(4 * SECOND);
+        cluster.network.cuts.clear();
+        cluster.sleep(40 * SECOND);
+        let counts = [0, 1].map(|it| holders(&cluster, it).len());
+        assert_eq!(
+            (counts, risks(&mut cluster, id)),
+            ([2, 2], vec![]),
+            "case {case}"
+        );
+    }
 }

@@ -61,6 +61,8 @@ pub enum Step {
     Seal,
     Cancel,
     Reroute,
+    /// After the verdict, the stand-in is rerouted to the receiver.
+    RerouteBack,
     NewSteward,
     /// From then on, a flow takes 5 s to read back.
     SlowReads,
@@ -86,12 +88,12 @@ pub enum Step {
 }
 
 #[rustfmt::skip]
-pub const STEPS: [Step; 31] = [
+pub const STEPS: [Step; 32] = [
     Drain(Receiver), Undrain(Receiver), Leave(Sender), Leave(Receiver), Leave(Heir), SwitchOff(Receiver),
     Reinstall(Receiver), Add, Seal, Cancel, Step::Reroute, NewSteward, SlowReads, Cut(Receiver), Cut(Heir),
     Unmount(Receiver), Unmount(Heir), Destroy(Receiver), Destroy(Heir), Wipe(Receiver), Wipe(Heir),
     Flip(Receiver), Flip(Heir), Hold(Receiver), Hold(Outsider), Revert(Receiver), Bring(Receiver),
-    Die(Receiver), Die(Heir), Trust(Receiver), Trust(Heir),
+    Die(Receiver), Die(Heir), Trust(Receiver), Trust(Heir), RerouteBack,
 ];
 
 impl Step {
@@ -104,6 +106,9 @@ impl Step {
                 Seal | Cancel => is_open,
                 Step::Reroute => start != Failed && !steps.contains(&Cancel),
                 SlowReads | Hold(_) => steps.is_empty(),
+                RerouteBack => {
+                    matches!(start, Complete | TwoCopies) && steps.contains(&Step::Reroute)
+                }
                 Die(_) => start >= TwoCopies,
                 // Only a read finds a flipped bit.
                 Trust(_) => start >= TwoCopies && !steps.iter().any(|it| matches!(it, Flip(_))),
@@ -316,6 +321,7 @@ impl World {
             Seal => self.is_sealed = self.call(Call::Seal),
             Cancel => _ = self.call(Call::Cancel),
             Step::Reroute => self.rerouted = Some(self.call(reroute(0, R, STAND_IN))),
+            RerouteBack => _ = self.call(reroute(1, STAND_IN, self.find(Receiver)?)),
             NewSteward => self.c.kill(STEWARD),
             SlowReads => self.c.reread_time = 5 * SECOND,
             Hold(who) => self.hold_at(self.find(who)?),

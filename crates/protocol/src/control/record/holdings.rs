@@ -3,6 +3,8 @@
 //! The flows of one receiver are its *lot*, which is named by that host. A further *copy* of a lot is
 //! kept by a member on another host, under a ticket of its own. `docs/copies.md` has the invariants.
 
+use std::collections::BTreeMap;
+
 use minicbor::{Decode, Decoder, Encode, decode};
 
 use crate::control::chain::Epoch;
@@ -27,30 +29,53 @@ pub struct Holdings {
     /// The number and digest of each reroute that came after the verdict.
     #[n(4)]
     pub reroutes: Vec<(u32, u64)>,
+    /// By lot, its *home*, unless that is its receiver. Readers are sent there first, and it keeps the lot until it
+    /// goes away. Only a reroute changes it, or the host's ceasing to hold the lot.
+    #[n(6)]
+    pub homes: BTreeMap<HostId, HostId>,
 }
 
-/// The same fields, and a sixth in which disk format 4 has the retired copies.
+/// The same fields, and one in which disk format 4 has the retired copies.
 #[derive(Decode)]
 struct Written(
     #[n(0)] u8,
-    #[n(1)] Vec<LotCopy>,
+    #[n(1)] Vec<WrittenCopy>,
     #[n(2)] u64,
     #[n(3)] Vec<HostId>,
     #[n(4)] Vec<(u32, u64)>,
     #[n(5)] Option<Vec<LotCopy>>,
+    #[n(6)] Option<BTreeMap<HostId, HostId>>,
 );
+
+/// A copy, and whether formats 4 and 5 mark it as its lot's home.
+struct WrittenCopy(LotCopy, bool);
+
+#[derive(Decode)]
+struct HomeMark(#[n(6)] Option<bool>);
+
+impl<'b, C> Decode<'b, C> for WrittenCopy {
+    fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, decode::Error> {
+        let HomeMark(is_home) = decoder.probe().decode()?;
+        let copy = LotCopy::decode(decoder, context)?;
+        Ok(Self(copy, is_home == Some(true) && !copy.is_retired()))
+    }
+}
 
 impl<'b, C> Decode<'b, C> for Holdings {
     fn decode(decoder: &mut Decoder<'b>, context: &mut C) -> Result<Self, decode::Error> {
-        let Written(spares, copies, issued, relieved, reroutes, retired) =
+        let Written(spares, copies, issued, relieved, reroutes, retired, homes) =
             Written::decode(decoder, context)?;
         let mut holdings = Self {
             spares,
-            copies,
+            copies: copies.iter().map(|it| it.0).collect(),
             issued,
             relieved,
             reroutes,
+            homes: homes.unwrap_or_default(),
         };
+        for WrittenCopy(copy, _) in copies.iter().filter(|it| it.1) {
+            holdings.set_home(copy.lot, copy.host);
+        }
         for copy in retired.into_iter().flatten() {
             holdings.add_retired(copy);
         }
@@ -78,9 +103,7 @@ pub struct LotCopy {
     /// it has had all that it is to get from a host that leaves.
     #[n(5)]
     pub is_whole: bool,
-    /// Readers are sent here first. If no copy of a lot is its *home*, the receiver is.
-    #[n(6)]
-    pub is_home: bool,
+    // Formats 4 and 5 have used the number 6.
 }
 
 impl LotCopy {
@@ -99,7 +122,6 @@ impl LotCopy {
             epoch,
             moved: Some(0),
             is_whole: false,
-            is_home: false,
         }
     }
 
@@ -176,16 +198,15 @@ impl Holdings {
         }
     }
 
-    /// The host must hold the lot.
     pub fn set_home(&mut self, lot: HostId, host: HostId) {
-        for copy in self.current_mut(lot) {
-            copy.is_home = copy.host == host;
-        }
+        match host == lot {
+            true => self.homes.remove(&lot),
+            false => self.homes.insert(lot, host),
+        };
     }
 
     pub fn home_of(&self, lot: HostId) -> HostId {
-        let home = self.of(lot).iter().find(|it| it.is_home);
-        home.map_or(lot, |it| it.host)
+        self.homes.get(&lot).copied().unwrap_or(lot)
     }
 
     pub fn is_relieved(&self, receiver: HostId) -> bool {
@@ -250,4 +271,21 @@ pub fn unprovable(host: HostId) -> Error {
          lost or have changed. `tagflow rescue` there copies it out, unconfirmed"
     );
     Error::new(Code::DataLost, message).at(host)
+}
+
+#[test]
+fn the_homes_that_format_5_marks_on_copies_stay() {
+    // Lot 1 is at home on a copy, and lot 4 on its receiver, which has taken its relief back.
+    let copy = |lot, host, moved: Option<u32>, is_home| (lot, host, host, 0, moved, true, is_home);
+    let copies = [
+        copy(1, 1, None, true),
+        copy(1, 2, Some(0), false),
+        copy(1, 3, Some(0), true),
+        copy(4, 4, None, true),
+        copy(4, 5, Some(0), false),
+    ];
+    let written = crate::codec::encode(&(0, copies, 5, [0; 0], [0; 0]));
+    let holdings: Holdings = crate::codec::decode(&written).unwrap();
+    assert_eq!(holdings.copies.len(), 5);
+    assert_eq!([1, 4].map(|lot| holdings.home_of(lot)), [3, 4]);
 }

@@ -73,11 +73,11 @@ fn record(format: u8) -> SharedRecord {
             epoch: 205,
             moved: Some(206),
             is_whole: true,
-            is_home: false,
         }],
         issued: 207,
         relieved: vec![208],
         reroutes: vec![(209, 210)],
+        homes: since(6, format, (202, 203)).into_iter().collect(),
     }));
     record.independent = Some(Box::new(Deductions {
         batches: 211,

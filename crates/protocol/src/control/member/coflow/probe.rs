@@ -65,7 +65,7 @@ impl Member {
 
     /// See [`Upkeep::sum`](crate::control::message::Upkeep::sum).
     pub(super) fn sum_while_reading(&self) -> Option<Digest> {
-        let is_routine = self.withholds_sum() && !self.copies.any_questioned();
+        let is_routine = self.copies.any_being_read() && !self.copies.any_questioned();
         self.content_sum().filter(|_| is_routine)
     }
 

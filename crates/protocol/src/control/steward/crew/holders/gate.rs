@@ -82,26 +82,17 @@ impl Holdings {
             return;
         }
         let (lot, ticket) = (clearance.place.lot, clearance.place.ticket);
-        let was_home = if let Some(at) = position(ticket) {
-            self.copies.remove(at).is_home
+        if let Some(at) = position(ticket) {
+            self.copies.remove(at);
         } else if let (true, Err(at)) = (ticket == coflow, self.relieved.binary_search(&lot)) {
             self.relieved.insert(at, lot);
-            self.of(lot).iter().all(|it| !it.is_home)
-        } else {
-            false
-        };
-        let witness = clearance.witnesses.iter().find(|it| it.lot == lot);
-        let latest = self
-            .of(lot)
-            .iter()
-            .filter(|it| !it.is_retired())
-            .max_by_key(|it| it.is_whole);
-        if let Some(home) = witness
-            .map(|it| it.host)
-            .or(latest.map(|it| it.host))
-            .filter(|_| was_home)
-        {
-            self.set_home(lot, home);
+        }
+        let home = self.home_of(lot);
+        if home == clearance.place.host && !self.is_held_by(lot, home) {
+            let witness = clearance.witnesses.iter().find(|it| it.lot == lot);
+            let current = self.of(lot).iter().filter(|it| !it.is_retired());
+            let latest = current.max_by_key(|it| it.is_whole).map(|it| it.host);
+            self.set_home(lot, witness.map(|it| it.host).or(latest).unwrap_or(lot));
         }
     }
 }

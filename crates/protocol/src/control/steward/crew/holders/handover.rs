@@ -5,7 +5,8 @@
 //! their tallies are equal. A whole copy is told the verdict, and then serves what it has.
 //!
 //! 1. **No donor deletes anything.** It is only [excused](super::departures), while a whole holder that stays has its tally.
-//! 2. **A whole copy is unwanted only for the receiver's sake,** if that stays. It is retired if a reroute changes its lot.
+//! 2. **A whole copy is unwanted only for the sake of one that stays:** the receiver, or a fuller copy if its own host leaves.
+//!    It is retired if a reroute changes its lot.
 
 use std::collections::BTreeSet;
 
@@ -155,6 +156,13 @@ impl Review<'_> {
             let has_more =
                 |it: &Holder| it.has_all() || (has_failed && it.saved >= copy.saved.max(Some(0)));
             let is_sound = copy.condition == Condition::Sound;
+            // Nobody feeds it once its donor has gone, so it would never be level with another.
+            let is_fuller = |it: &&Holder| {
+                let stays = it.is_whole && it.condition == Condition::Sound;
+                stays && copy.saved.is_some() && it.saved > copy.saved
+            };
+            let fuller =
+                (copies.iter().find(is_fuller)).filter(|_| copy.condition == Condition::Leaving);
             if crew.is_outdated(record, view)
                 || copy.condition == Condition::Gone
                 || !(is_sound || copy.is_whole)
@@ -162,6 +170,8 @@ impl Review<'_> {
                 self.holdings().retire(name, copy.host);
             } else if receiver.is_some_and(has_more) && (copy.is_whole || !has_failed) {
                 self.give_up(view.copy, Cover::Within(name));
+            } else if let Some(fuller) = fuller {
+                self.give_up(view.copy, Cover::Within(fuller.host));
             } else if copy.is_whole {
                 // Until the verdict it is fed what it lacks.
                 is_under_way |= !has_failed && is_sound && !copy.has_all() && lot.cuts.is_empty();

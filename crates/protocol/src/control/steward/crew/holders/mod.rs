@@ -108,6 +108,8 @@ struct Lot {
     /// Its declared bytes, with a guess for the rest.
     work: u64,
     copies: Vec<CopyView>,
+    /// As the record had it when those were listed, unless it is the receiver.
+    home: Option<HostId>,
     /// Its holders when they were last fed: each host, its last share, whether it answers, and what it has after the verdict.
     roster: Vec<(HostId, Option<u32>, bool, Option<plan::Stock>)>,
     /// Holders that cannot send to another, and until when they are not asked to.
@@ -461,10 +463,11 @@ impl Crew {
             holders.lots.entry(copy.lot).or_default();
         }
         for (&name, lot) in &mut holders.lots {
-            let listed = holdings.of(name);
-            if lot.copies.iter().map(|it| &it.copy).eq(listed) {
+            let (listed, home) = (holdings.of(name), holdings.homes.get(&name).copied());
+            if lot.copies.iter().map(|it| &it.copy).eq(listed) && lot.home == home {
                 continue;
             }
+            lot.home = home;
             holders.stirred.insert(name);
             let is_dropped = |it: &mut CopyView| listed.iter().all(|c| c.micros != it.copy.micros);
             for mut view in lot.copies.extract_if(.., is_dropped) {

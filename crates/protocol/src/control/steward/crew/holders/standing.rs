@@ -36,6 +36,7 @@ struct Yardstick {
     flows: u32,
     sum: Option<Digest>,
     has_failed: bool,
+    is_complete: bool,
 }
 
 /// A whole holder is given the time of a restart before its lot is copied again.
@@ -67,9 +68,13 @@ impl Yardstick {
             Some(_) if self.sum.is_none() => Stock::All,
             Some(_) => Stock::Some,
         };
-        let sum_in_reading = word.as_ref().and_then(|it| it.upkeep?.sum);
-        let is_right = stock == Stock::Proved
-            || (stock == Stock::All && sum_in_reading.is_some() && sum_in_reading == self.sum);
+        let sum = word.as_ref().and_then(|it| match it.upkeep {
+            Some(upkeep) if upkeep.is_reading => upkeep.sum,
+            _ => it.content,
+        });
+        // Unless the coflow is complete, a lot whose receiver has gone has no sum to compare with.
+        let is_right = stock >= Stock::All
+            && sum.is_some_and(|sum| self.sum.map_or(!self.is_complete, |it| it == sum));
         let tally = word.as_ref().and_then(|it| Some((it.saved, it.held?)));
         let (saved, heard) = (
             word.as_ref().map(|it| it.saved),
@@ -147,12 +152,14 @@ impl Crew {
             return Vec::new();
         };
         let copies = lot.into_iter().flat_map(|lot| lot.current());
+        let home = lot.and_then(|it| it.home).unwrap_or(name);
         let yardstick = Yardstick {
             flows: lot.map_or(member.receives, |lot| lot.flows),
             sum: record.sum_of_lot(name).or(member.content),
             has_failed: record.failure().is_some(),
+            is_complete: record.verdict == Some(Verdict::Complete),
         };
-        let (mut holders, is_complete) = (Vec::new(), record.verdict == Some(Verdict::Complete));
+        let mut holders = Vec::new();
         if member.receives > 0 {
             let has_answered = (member.brief_serial).is_some_and(|it| member.heard_serial >= it);
             let word = has_answered.then_some(Word {
@@ -164,10 +171,9 @@ impl Crew {
                 serial: member.heard_serial,
                 upkeep: member.upkeep,
             });
-            let is_whole = is_complete || member.is_saved() || record.hands_over();
+            let is_whole = yardstick.is_complete || member.is_saved() || record.hands_over();
             let mut holder = yardstick.judge(cx, (name, record.epoch), is_whole, word);
-
-            holder.is_home = copies.clone().all(|it| !it.copy.is_home);
+            holder.is_home = home == name;
             holders.push((holder, record.ticket));
         }
         for view in copies {
@@ -182,7 +188,7 @@ impl Crew {
             });
             let copy = view.copy;
             let mut holder = yardstick.judge(cx, (copy.host, copy.epoch), copy.is_whole, word);
-            holder.is_home = copy.is_home;
+            holder.is_home = home == copy.host;
             if view.fault.is_some() && holder.answers() {
                 holder.condition = Condition::Stuck;
                 if view.has_refused {
@@ -359,11 +365,13 @@ impl Crew {
                 HolderState::Copying if holder.is_whole && record.failure().is_some() => {
                     let has_other = |(it, _): &(Holder, _)| {
                         it.saved > holder.saved
-                            || (it.saved == holder.saved && it.tally != holder.tally)
+                            || (it.saved == holder.saved
+                                && it.tally.zip(holder.tally).is_some_and(|it| it.0 != it.1))
                     };
                     match holder.saved == Some(0) || holders.iter().any(has_other) {
                         true => HolderState::Blocked,
                         false if holder.tally.is_none() => HolderState::Copying,
+                        false if holder.condition == Condition::Leaving => HolderState::Leaving,
                         false => HolderState::Whole,
                     }
                 }
@@ -428,12 +436,9 @@ impl Crew {
         cx: &mut Context,
         name: HostId,
     ) -> Option<u32> {
-        let home = self
-            .lot(name)?
-            .copies
-            .iter()
-            .find(|it| it.copy.is_home)?
-            .copy;
+        let lot = self.lot(name)?;
+        let is_home = |it: &&CopyView| it.copy.host == lot.home.unwrap_or(name);
+        let home = lot.current().find(is_home)?.copy;
         let ticket = home.ticket(self.ticket());
         Some((self.holders_mut()).order(cx, home.host, ticket, Order::TakeStock))
     }
