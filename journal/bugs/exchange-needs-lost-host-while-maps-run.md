@@ -10,6 +10,6 @@
 
 Putting off the reroute of the receiver would not have done, since a silent receiver fails the coflow too. Independent batches have no second copy.
 
-**Cost.** One more reroute for a loss. An owner whose host drains, or has no root that it can write in, cannot do this.
+**Cost.** One more reroute for a loss. An owner whose host drains, or has no root that it can write in, [uses a relay](exchange-owner-cannot-park.md).
 
 **Test.** `python/exchange_fails_while_lost_maps_run_again.py`, `python/exchange_discards_rewritten_map_after_reboot.py` and `test_finish_asks_again_for_a_lost_map_that_was_not_written`.

@@ -353,17 +353,18 @@ class Exchange:
             client, coflow = self._client, self.coflow
             # Another thread may be pickling the old one.
             parked = dict(self._parked_at)
-            fresh = [it for it in places if it[0] not in parked]
-            for map, lost in set(places) - set(fresh):
+            rest = set(places)
+            if fresh := [it for it in places if it[0] not in parked]:
+                host = _lost.park(client, coflow, self._find_spool, fresh, deadline)
+                if host is not None:
+                    parked |= dict.fromkeys(dict(fresh), _lost.Parking(host))
+                    rest -= set(fresh)
+            for map, lost in sorted(rest):
                 place = _lost.park_elsewhere(
                     client, coflow, map, lost, self._held, deadline
                 )
                 if place:
                     parked[map] = place
-            if fresh:
-                host = _lost.park(client, coflow, self._find_spool, fresh, deadline)
-                if host is not None:
-                    parked |= dict.fromkeys(dict(fresh), _lost.Parking(host))
             self._parked_at = parked
 
         return _lost.mend(self._client, status, senders, self.hosts, park, deadline)
@@ -376,7 +377,7 @@ class Exchange:
         while True:
             hosts = list(self.hosts)
             named = {*hosts, sender.host}
-            here = sender.host
+            here, began = sender.host, time.monotonic()
             unfit = _trial.unfit_strangers(client, self.coflow, here, named, deadline)
             if here in unfit:
                 message = f"host {here} is draining, so write the map on another"
@@ -386,7 +387,7 @@ class Exchange:
                 batch = [Shuffle([sender], receivers)]
                 try:
                     client.add(self.coflow, map, shuffles=batch, timeout=deadline.left)
-                    return _trial.members(self.coflow).update(named)
+                    return _trial.note_batch(self.coflow, named, began)
                 except BadManifestError:
                     able = client.hosts(timeout=deadline.left).keys() | {sender.host}
                     if able >= named:

@@ -150,7 +150,7 @@ def park_elsewhere(
     held: ExitStack,
     deadline: Deadline,
 ) -> Parking | None:
-    """A map that is lost again cannot return to the owner's host, so it waits on one that can relay it."""
+    """For a map that the owner's host cannot send, or has had: it waits on one that can relay it."""
     others = client.hosts(available=True, timeout=deadline.left).keys() - {lost}
     with suppress(DecidedError, OverQuotaError, OverloadedError):
         known = open_known_relay(client, coflow, map, deadline)
@@ -182,7 +182,8 @@ def take_over(
     hosts |= set() if parked_at is None else {parked_at.host}
     # It has completed with the earlier attempt.
     with suppress(DecidedError):
-        for host in hosts:
+        # A reroute that is refused takes a turn too, so the likeliest comes first.
+        for host in sorted(hosts, key=lambda it: Parking(it) != parked_at):
             home = spool.rewrites(coflow)
             # A move needs two hosts, and succeeds if it has been made before.
             old = _NO_HOST if host == spool.host else host
@@ -244,7 +245,13 @@ def _reroute(
     client: Client, coflow: str, moves: list[Move], deadline: Deadline
 ) -> bool:
     """Returns False if a map is on another host, or this one has had it."""
-    with suppress(ConflictError):
-        client.reroute(coflow, senders=moves, timeout=deadline.left)
-        return True
-    return False
+    while True:
+        try:
+            client.reroute(coflow, senders=moves, timeout=deadline.left)
+            return True
+        except ConflictError:
+            return False
+        except OverloadedError as error:
+            # The reroutes of a large coflow take turns, and each lost map needs one.
+            if error.problem.retry_after_ms not in range(1000):
+                raise

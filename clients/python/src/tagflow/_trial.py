@@ -1,8 +1,11 @@
 """Asks hosts before a shuffle names them, since a batch or a reroute that is refused fails its coflow."""
 
 import functools
+import math
+import time
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
 
 from ._client import Client
 from ._deadline import Deadline
@@ -11,6 +14,8 @@ from ._refusals import DrainingError, OverloadedError, OverQuotaError
 from ._types import Flow, Status
 
 _NO_BATCH = 2**32 - 1
+# A host that moves off takes batches until it has had none for a quarter of the host timeout, by default 15 s.
+_SURE_SECONDS = 5.0
 
 
 def ask(
@@ -28,16 +33,26 @@ def ask(
     return status
 
 
-@functools.lru_cache(256)
-def members(_coflow: str) -> set[int]:
-    """The hosts that this process knows to have a part in the coflow. They go on with it if they drain."""
-    return set()
+@dataclass
+class _Seen:
+    """What this process knows of a coflow."""
+
+    # The hosts that have a part in it. They go on with it if they drain, unless they move off.
+    members: set[int] = field(default_factory=set)
+    # Those that have kept a trial waiting, or were not available. They are not asked again.
+    silent: set[int] = field(default_factory=set)
+    last_batch: float = math.inf
 
 
 @functools.lru_cache(256)
-def _silent(_coflow: str) -> set[int]:
-    """The hosts that have kept one of this process's trials waiting, or were not available. They are not asked again."""
-    return set()
+def _seen(_coflow: str) -> _Seen:
+    return _Seen()
+
+
+def note_batch(coflow: str, hosts: set[int], began: float) -> None:
+    seen = _seen(coflow)
+    seen.members.update(hosts)
+    seen.last_batch = began
 
 
 def silent_hosts(status: Status) -> set[int]:
@@ -48,7 +63,12 @@ def unfit_strangers(
     client: Client, coflow: str, sender: int, hosts: set[int], deadline: Deadline
 ) -> set[int]:
     """Some of these hosts that may refuse the coflow for a drain. One that is silent may return with one."""
-    known, silent = members(coflow), _silent(coflow)
+    seen = _seen(coflow)
+    known, silent = seen.members, seen.silent
+    if time.monotonic() - seen.last_batch > _SURE_SECONDS and isinstance(
+        ask(client, coflow, hosts, 0, deadline), DrainingError
+    ):
+        _learn_members(client, coflow, deadline)
     while strangers := hosts - known:
         if not (unfit := strangers & silent - {sender}):
             answer = ask(client, coflow, strangers, 0, deadline)
@@ -62,11 +82,21 @@ def unfit_strangers(
                 silent.update(unfit - {sender})
         if not unfit:
             break
-        stocks = client.inventory(coflow, timeout=deadline.left)
-        known.update([stock.host for stock in stocks])
+        _learn_members(client, coflow, deadline)
         if unfit := unfit - known:
             return unfit
     return set()
+
+
+def _learn_members(client: Client, coflow: str, deadline: Deadline) -> None:
+    stocks, known = (
+        client.inventory(coflow, timeout=deadline.left),
+        _seen(coflow).members,
+    )
+    holders = (holder for stock in stocks for holder in stock.holders)
+    leaving = {it.host for it in holders if it.state == "leaving"}
+    known.update({it.host for it in stocks} - leaving)
+    known.difference_update(leaving)
 
 
 def _unavailable(

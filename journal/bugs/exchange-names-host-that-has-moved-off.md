@@ -1,0 +1,14 @@
+# `drain --move` on a receiver failed an `Exchange`
+
+**Found by** a tester of the clients.
+
+**How it showed.** With no map for 15 s, the next batch failed the coflow with `draining`. Killing the host was survived.
+
+**Cause.** A host with a part in the coflow was taken to go on with it. One that has handed its flows over does not.
+
+**Fix.** A process that has added no batch for 5 s makes a trial first. If a host drains, the inventory shows whether it is leaving, and its partitions then go to the others.
+That costs a trial coflow for each slow map. A map on such a host now gets `DrainingError`.
+
+**What remains.** The 5 s are safe only with a host timeout of over 20 s. The inventory does not show a host that only sends.
+
+**Test.** `exchange_fails_if_receiver_drains_between_maps`.
