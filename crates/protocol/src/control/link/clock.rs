@@ -68,7 +68,9 @@ impl Clock {
             self.lead += ahead as Nanos;
             self.note_jump(now, before);
         }
-        let is_older = self.era.wrapping_sub(peers.era) as i32 > 0;
+        // Readings wrap, so eras are compared by their ages. No era began after this reading.
+        let latest = self.reading(now + 2 * NOISE);
+        let is_older = latest.wrapping_sub(peers.era) > latest.wrapping_sub(self.era);
         if is_older && self.since(now, peers).unsigned_abs() <= NOISE {
             self.era = peers.era;
         }
@@ -128,6 +130,18 @@ mod tests {
             restarted.observe(now, peer.date(now));
             let age = restarted.age_of(now, date).expect("it has joined the era");
             assert!(age.abs_diff(4 * SECOND) <= MILLISECOND, "{age}");
+        }
+    }
+
+    #[test]
+    fn a_restarted_clock_joins_an_era_of_any_age() {
+        for days in 1..200 {
+            let (mut peer, now) = (Clock::new(0, WALL), days * 86_400 * SECOND);
+            let (date, mut restarted) = (peer.date(now), Clock::new(now, WALL + now + NOISE / 2));
+            peer.observe(now, restarted.date(now));
+            restarted.observe(now, peer.date(now));
+            let ages = [&peer, &restarted].map(|it| it.age_of(now, date));
+            assert!(ages.iter().all(Option::is_some), "after {days} days");
         }
     }
 
