@@ -13,6 +13,7 @@
 //! 4. **Suspicion changes no quorum.** An eviction only changes which voters a group wants.
 
 mod founding;
+mod heir;
 mod neighbours;
 mod proposals;
 mod pull;

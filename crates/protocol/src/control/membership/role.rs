@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::founding::Founding;
+use super::heir::Heir;
 use super::neighbours::{BEATS_TO_EVICT, Neighbours};
 use super::proposals::{Proposals, root_advice};
 use super::pull::Pull;
@@ -44,8 +45,7 @@ pub struct Membership {
     pub leads: Vec<(HostId, Machine)>,
     /// Stewards whose shares came before there was a chain to show whom they were meant for.
     put_off: BTreeSet<HostId>,
-    /// The hosts that were declared destroyed here, under an acceptance that the root has yet to record.
-    given_up: BTreeSet<HostId>,
+    heir: Heir,
     rack_mates: Vec<HostId>,
     beat_at: Nanos,
     /// A datagram from an unknown host starts no search for later epochs before then.
@@ -78,7 +78,7 @@ impl Membership {
             is_seated: false,
             leads: Vec::new(),
             put_off: BTreeSet::new(),
-            given_up: BTreeSet::new(),
+            heir: Heir::default(),
             rack_mates: Vec::new(),
             beat_at: cx.now(),
             curious_at: 0,
@@ -395,6 +395,8 @@ impl Membership {
                 self.pull.on_answer(from, news.is_some());
             }
             Message::Propose(proposals) => self.steward.take(cx, from, proposals),
+            Message::Claim(number) => self.heir.on_claim(cx, from, number),
+            Message::NoClaim(number) => self.heir.on_no_claim(from, number),
             Message::GaveUp => self.proposals.send_again(),
             Message::Decided(tip, answers) => {
                 self.pull.hear(cx, from, tip);
@@ -555,32 +557,13 @@ impl Membership {
             self.propose_own(cx),
             self.seconders.as_mut().and_then(|it| it.advance(cx)),
             self.founding.as_mut().and_then(|it| it.advance(cx)),
+            self.heir.advance(cx),
             self.pull.advance(cx),
             self.proposals.advance(cx),
             self.steward.advance(cx),
         ];
         let next = due.into_iter().fold(Some(self.beat_at), earlier);
         cx.set_timer(Timer::Membership, next);
-    }
-
-    /// An accepted host takes the root for itself once an operator has declared all of its voters destroyed there.
-    fn give_up_voter(&mut self, cx: &mut Context, host: HostId) {
-        let (chain, own) = (cx.chain(), cx.host());
-        let may_inherit = chain.forebears().is_none() && chain.stable().contains(&own);
-        let root = cx.generation(GroupId::ROOT);
-        let Some(root) = root.filter(|_| may_inherit && cx.acceptance().is_some()) else {
-            return self.given_up.clear();
-        };
-        self.given_up.insert(host);
-        let is_gone =
-            |&it: &HostId| it != own && (self.given_up.contains(&it) || chain.is_destroyed(it));
-        if root.hosts.iter().all(is_gone) {
-            let successor = chain.refilled(root, own).into();
-            cx.send(
-                own,
-                crate::control::message::Message::Generation(GroupId::ROOT, successor),
-            );
-        }
     }
 
     /// Answers with the chain, once it shows what came of the proposal.
@@ -597,7 +580,7 @@ impl Membership {
                 return cx.reply(request, Response::Error(error));
             }
             Movers::declare_destroyed(cx, &[host]);
-            self.give_up_voter(cx, host);
+            self.heir.give_up(cx, host);
         }
         self.proposals.add(cx, proposal, Some(request));
         cx.hasten_timer(Timer::Membership, cx.now());
