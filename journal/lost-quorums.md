@@ -115,12 +115,12 @@ For clocks that stay slow, a keeper stores its time every hour, and tells its ma
 The keepers have the same disks, and get the same messages at the same readings of both their clocks. A longer wait is beaten by older backups. So we concluded that only to refuse clients' own IDs in that group for good would do, and with them any issued ID whose keepers restart before its submission. That would fail the second run, in which nothing is wrong, and break programs that follow 0.6.0's documents after one restore and for ever.
 A survivor that has been down for those two days is the same as a backup. One that has run for over a day since its clock went back is the same as one whose fast clock was put right, which is the second option above.
 
-**A review rejected that proof.** An assumption needs a case where no refusal or wait would do. The two runs show only that the keepers cannot tell by themselves. The assumption's words also left out that an ID dated ahead shortens the day. So it is withdrawn, and its test is an expected failure in `known_issues.rs`. Neither option is built:
+**A review rejected that proof.** An assumption needs a case where no refusal or wait would do. The two runs show only that the keepers cannot tell by themselves. The assumption's words also left out that an ID dated ahead shortens the day. So it is withdrawn, and its test is an expected failure in `known_issues.rs`. The options were:
 
 | Option | Would it do? |
 |---|---|
 | After a lost quorum, refuse clients' own IDs until an operator states the time | Yes. The operator is there already for an acceptance, though not for a loss outside the root |
-| Date the loss by other hosts' clocks too | It might, where some host has not gone back. One fast clock among them would lengthen the refusals |
+| Date the loss by other hosts' clocks too | Built since, for [the steward's own](bugs/slow-keepers-admit-id-beside-right-clock.md). Any host's would let one fast clock lengthen everybody's refusals |
 
 The same pair shows why a submission cannot always get `expired`. An ID below the mark is a released one under clocks that went back, or a new one after clocks that were fast. `conflict` is true of both, so the guarantees now say that.
 

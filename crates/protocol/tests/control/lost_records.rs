@@ -841,17 +841,83 @@ fn a_loss_under_format_5_still_bars_only_what_came_before_it() {
     assert_eq!(ask(&mut cluster, 0, &[own], open()), [Ok(None)]);
 }
 
+/// Host 0 has run throughout, so it has found no loss itself. Without its word, host 1 would be the only one told.
 #[test]
-fn every_id_that_a_worker_issues_after_a_lost_quorum_is_admitted() {
+fn an_issued_id_is_admitted_after_a_lost_quorum_though_one_keeper_was_not_told() {
     let mut cluster = with_worker();
-    wipe_quorum(&mut cluster);
-    cluster.network.narrow_queue_bytes = 1 << 20;
-    for slow in 0..3 {
-        cluster.network.narrow = [(slow, 10_000)].into();
-        for _ in 0..8 {
-            cluster.sleep(SECOND);
-            let id = issue(&mut cluster, 3);
-            assert_eq!(ask(&mut cluster, 3, &[id], open()), [Ok(None)]);
+    cluster.sleep(10 * SECOND);
+    (1..3).for_each(|host| cluster.kill(host));
+    (1..3).for_each(|host| cluster.replace(host));
+    cluster.sleep(SECOND);
+    accept(&mut cluster, 0);
+    let ids = [(); 8].map(|()| issue(&mut cluster, 3));
+    cluster.sleep(SECOND);
+    cluster.boot(2);
+    cluster.sleep(SECOND);
+    assert_eq!(ask(&mut cluster, 3, &ids, open()), [const { Ok(None) }; 8]);
+}
+
+/// All three keepers are restored with their clocks, which stay slow. The worker's is right.
+#[test]
+fn a_client_beside_a_right_clock_gets_no_id_admitted_twice_by_slow_keepers() {
+    let mut cluster = with_worker();
+    let backups = cluster.disks.clone();
+    cluster.sleep(30 * 3_600 * SECOND);
+    let id = admit(&mut cluster, 3)[0];
+    for host in 0..3 {
+        cluster.kill(host);
+        cluster.disks.insert(host, backups[&host].clone());
+        cluster
+            .clock_jumps
+            .insert(host, -30 * 3_600 * SECOND as i64);
+    }
+    cluster.copies = vec![0, 1, 2];
+    (0..4).for_each(|host| cluster.boot(host));
+    accept(&mut cluster, 0);
+    for hours in [0, 7, 12, 30] {
+        cluster.sleep(hours * 3_600 * SECOND);
+        assert_eq!(ask(&mut cluster, 3, &[id], open()), [CONFLICT], "{hours}");
+        let issued = issue(&mut cluster, 3);
+        assert_eq!(ask(&mut cluster, 3, &[issued], open()), [Ok(None)]);
+    }
+    let own = cluster.id();
+    assert_eq!(ask(&mut cluster, 3, &[own], open()), [Ok(None)]);
+}
+
+/// The declarations come at once, or up to a few round trips apart. One survivor may be down.
+#[test]
+fn survivors_that_all_declare_the_roots_voters_destroyed_get_one_root() {
+    for case in 0..24 {
+        let mut cluster = Cluster::with_groups(9, Groups::few(2));
+        let root = |cluster: &Cluster, host| {
+            let chain = cluster.hosts[&host].chain();
+            chain.voters(GroupId::ROOT).unwrap().hosts.clone()
+        };
+        cluster.sleep(SECOND);
+        let dead = root(&cluster, 0);
+        let mut live = Vec::from_iter((0..9).filter(|it| !dead.contains(it)));
+        fastrand::Rng::with_seed(case).shuffle(&mut live);
+        let down = live.split_off(if case < 18 { 3 } else { 2 });
+        dead.iter().chain(&down).for_each(|&it| cluster.kill(it));
+        live.iter().for_each(|&host| accept(&mut cluster, host));
+        let mut calls = Vec::new();
+        for &at in &live {
+            for &host in &dead {
+                let call = Call::Propose(Proposal::Change(Change::Destroyed(host)));
+                calls.push(cluster.start(at, CoflowId([0; 16]), call));
+            }
+            cluster.sleep(case % 6 * HOP);
         }
+        for call in calls {
+            let response = cluster.finish(call);
+            assert!(
+                matches!(response, Response::Chain(_)),
+                "{case}: {response:?}"
+            );
+        }
+        cluster.sleep(30 * SECOND);
+        let tips = Vec::from_iter(live.iter().map(|it| cluster.hosts[it].chain().tip()));
+        assert!(tips.iter().all(|it| *it == tips[0]), "{case}");
+        assert!(root(&cluster, live[0]).iter().all(|it| !dead.contains(it)));
     }
 }

@@ -111,9 +111,8 @@ impl Control {
         let (prospect, id) = self.draw(unissued.id);
         let (boots, cx) = (self.boots(id), &mut self.cx);
         let is_late = unissued.until <= cx.now();
-        // Where every group has the same voters, no answer could lead to a better draw.
-        let has_choice = cx.chain().stable().len() > cx.keepers_of(id).len();
-        if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || !has_choice || is_late) {
+        // A voter that names its boot only afterwards cannot be told, and would count against the ID.
+        if let Some(boots) = boots.filter(|_| prospect.unheard == 0 || is_late) {
             for (host, boot) in boots {
                 // The submission is likely to follow, and to call on the same hosts.
                 cx.send_soon(host, Message::Keeper(id, ToKeeper::Issued { boot }));

@@ -2,7 +2,8 @@
 //!
 //! Keepers' clocks may be slow at the loss, as after a machine's snapshot. So **a date also has an age, which no
 //! wall clock counts, and is never taken to be earlier than that age before the present.** They may stay slow too, so
-//! **it is the [latest time](Context::latest_ms) that any of them knows of.**
+//! **it is the [latest time](Context::latest_ms) that any of them knows of.** They may all have gone back, so **a steward
+//! counts the age back from its own clock too.**
 //!
 //! A quorum that was declared destroyed may only be cut off, and go on as a second cluster. So **once the chain
 //! has given one up, issued IDs bear the mark of that, and neither side admits those that the other has issued.**
@@ -14,6 +15,7 @@ use super::copy::RegisterCopy;
 use super::{Keeper, StoredTenure};
 use crate::control::chain::GroupId;
 use crate::control::context::Context;
+use crate::control::message::Message;
 use crate::control::message::groups::LossDate;
 use crate::control::record::LastLoss;
 use crate::{CoflowId, MILLISECOND};
@@ -38,10 +40,20 @@ impl LossDate {
         Some(Self { ms, age_ms })
     }
 
+    /// Whether it may bar new IDs, by some host's clock.
+    pub(super) fn is_young(self, cx: &Context) -> bool {
+        self.age_ms < 2 * (MAX_ID_LEAD_MS + cx.config().retention / MILLISECOND)
+    }
+
     /// It is not stored, so a clock that is fast for a while does no lasting harm.
     fn at_latest_ms(self, cx: &Context) -> u64 {
         self.ms.max(cx.wall_ms().saturating_sub(self.age_ms))
     }
+}
+
+/// Whether the ID could have been admitted before a loss of this age, by this host's clock.
+pub fn may_predate_loss(cx: &Context, id: CoflowId, age_ms: u64) -> bool {
+    id.created_ms() <= cx.wall_ms().saturating_sub(age_ms) + MAX_ID_LEAD_MS
 }
 
 /// A date's age, as a keeper stores it.
@@ -75,13 +87,17 @@ impl Keeper {
         Some(LastLoss { ms, was_told })
     }
 
-    /// The keeper has found that a quorum of the group has lost state.
+    /// The keeper has found that a quorum of the group has lost state. A mate that has run on asks nobody, so it is told.
+    /// Or it would not note which IDs are issued, and would count against them.
     pub(super) fn date_loss(&mut self, cx: &mut Context, group: GroupId) {
         if let Some(tenure) = self.tenures.get_mut(&group)
             && !std::mem::replace(&mut tenure.has_dated_loss, true)
         {
             let date = LossDate::after(cx, self.loss_date(cx, group));
             self.raise_loss_date(cx, group, Some(date));
+            let (own, voters) = (cx.host(), self.tenures[&group].voters());
+            let mates = voters.hosts.iter().copied().filter(|&it| it != own);
+            cx.send_each(mates, Message::Lost(group, date));
         }
     }
 
@@ -102,7 +118,7 @@ impl Keeper {
     }
 
     /// Returns whether the date is news.
-    pub(super) fn raise_loss_date(
+    pub fn raise_loss_date(
         &mut self,
         cx: &mut Context,
         group: GroupId,
@@ -132,12 +148,11 @@ impl Keeper {
 
     /// Whether some date would bar new IDs again, if a restart took the running time back.
     pub fn has_young_loss(&self, cx: &Context) -> bool {
-        let old_ms = 2 * (MAX_ID_LEAD_MS + cx.config().retention / MILLISECOND);
         let mut dates = self
             .tenures
             .values()
             .filter_map(|it| it.stored.loss_date(cx));
-        dates.any(|it| it.age_ms < old_ms)
+        dates.any(|it| it.is_young(cx))
     }
 
     /// Whether a quorum that was given up, or a cluster that has given this one up, may admit the ID too.

@@ -42,6 +42,7 @@ use self::copy::{Past, RegisterCopy, StoredBatches};
 pub use self::handover::take_root;
 pub use self::inheritance::{Estate, list_to_inherit};
 pub use self::last_page::{Last, LastPage};
+pub use self::loss_date::may_predate_loss;
 use self::memory::Boot;
 use self::quota::{Charge, Usage};
 pub use self::summary::Likeness;

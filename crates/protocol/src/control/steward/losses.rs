@@ -5,10 +5,12 @@
 
 use smallvec::SmallVec;
 
-use crate::HostId;
+use crate::control::context::Context;
+use crate::control::keeper;
 use crate::control::message::Promise;
 use crate::control::record::{LastLoss, Record};
 use crate::control::register::Proposer;
+use crate::{CoflowId, HostId};
 
 type Hosts = SmallVec<[HostId; 6]>;
 
@@ -22,6 +24,8 @@ pub struct Losses {
     counted: Vec<(HostId, u32)>,
     /// The latest date of a lost quorum, by the word of a keeper that has no record.
     lost_ms: Option<u64>,
+    /// The ID may be from before that loss by the steward's own clock.
+    is_barred_here: bool,
     /// The last loss that any keeper has named.
     pub last: Option<LastLoss>,
 }
@@ -34,7 +38,9 @@ impl Losses {
             || promise.last_loss.is_some()
     }
 
-    pub fn on_promise(&mut self, from: HostId, promise: &Promise) {
+    pub fn on_promise(&mut self, cx: &Context, id: CoflowId, from: HostId, promise: &Promise) {
+        let age_ms = promise.loss_age_ms.filter(|_| promise.is_issued.is_none());
+        self.is_barred_here |= age_ms.is_some_and(|ms| keeper::may_predate_loss(cx, id, ms));
         if promise.has_lost_state.is_some() {
             self.set_forgetful(from, true);
         }
@@ -72,7 +78,7 @@ impl Losses {
 
     /// Whether an ID that no keeper has a record of may have had one.
     pub fn may_hide_id<V>(&self, votes: &Proposer<V>) -> bool {
-        (self.lost_ms.is_some() || self.are_quorum(votes))
+        (self.lost_ms.is_some() || self.is_barred_here || self.are_quorum(votes))
             && votes.has_quorum_of(|it| !self.told_of_issue.contains(&it))
     }
 
