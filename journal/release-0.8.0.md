@@ -5,7 +5,7 @@
 | Option | Cost |
 |---|---|
 | Speak version 5 too | Two sets of ciphers, and 0.7.0's stewards beside holders that delete by another rule. 0.7.0 can delete a last copy, and would do so for as long as one host ran it. Not built |
-| **Version 6, with one stop** | 0.7.0's manual had promised that later upgrades roll, and this one does not. Every cluster is down from its first stop to its last start. There is no way back. A source that was unfinished is judged as after a power cut |
+| **Version 6, with one stop** | 0.7.0's manual had promised that later upgrades roll, and this one does not. Every cluster is down from its first stop to its last start. There is no way back. An unfinished source with no sum is judged as after a power cut |
 
 The two constants for the wire version are now one. Only the one that gave no clear refusal had been raised.
 

@@ -1,7 +1,7 @@
 //! The hybrid logical clock that tickets are issued from, and that dates calls.
 //!
 //! Invariant: **within one era, the clock has lost no time.** A clock that boots or jumps begins an era, and joins
-//! an older one only on hearing a running peer that reads the same. So an era ends with the last host that has it,
+//! an older one only on hearing a running peer that reads the same. So an era ends with the last machine that has it,
 //! and no wall clock can say how long ago that was.
 
 use crate::control::record::Date;
