@@ -10,4 +10,4 @@
 
 **Cost.** In a small cluster, an idle transient host's first ID waits for the slowest live keeper, or for two unanswered repeats to a dead one.
 
-**Tests.** `transient_hosts_ids_are_refused_after_lost_quorum.py`, and `an_issued_id_is_admitted_after_a_lost_quorum_though_one_keeper_was_not_told`, which needs both halves.
+**Tests.** `transient_hosts_ids_are_refused_after_lost_quorum.py`, and `an_issued_id_is_admitted_after_a_lost_quorum_though_one_keeper_was_not_told`, which still failed with only the mates told.
