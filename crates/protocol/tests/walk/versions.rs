@@ -241,7 +241,7 @@ impl Walk {
         if matches!(step, Flip(_) | Revert) {
             self.drained.clear();
             let is_open = self.may_choose && self.served.is_empty();
-            self.is_lost = !self.has_copy() || (is_open && !before.is_subset(&self.versions()));
+            self.is_lost |= !self.has_copy() || (is_open && !before.is_subset(&self.versions()));
         }
         Some(())
     }
