@@ -9,7 +9,7 @@ the host is idle and nobody reads, then with a reader, and then across a restart
 import sys
 import time
 
-from device import Image, Stage
+from device import Image, spread_stage
 from rig import Cluster, finish
 
 with Cluster(3) as c:
@@ -17,7 +17,7 @@ with Cluster(3) as c:
     disk = Image(point + ".image", point)
     dirs = f'dir = ["{point}/d", "data"]'
     c.boot(lambda host, text: text if host else text.replace('dir = "data"', dirs))
-    stage, away, back = Stage(c).without_sources(), [], []
+    stage, away, back = spread_stage(c).without_sources(), [], []
 
     def fail():
         time.sleep(2)
