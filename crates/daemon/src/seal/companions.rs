@@ -13,15 +13,16 @@ use crate::random::random;
 /// The time between two greetings from one host, and to one host if all begin at once.
 const FROM_ONE: Nanos = 20 * MILLISECOND;
 const TO_ONE: Nanos = MILLISECOND;
-/// The pause between rounds doubles from the first to the longest. Each is cut by up to half, at random.
-const FIRST_PAUSE: Nanos = SECOND;
+/// The first pauses between rounds make up for lost greetings. A host that has answered none of those is dead or cut off,
+/// so all later pauses are the longest. Each is cut by up to a quarter, at random.
+const FIRST_PAUSES: [Nanos; 4] = [SECOND, 2 * SECOND, 4 * SECOND, 8 * SECOND];
 pub(super) const LONGEST_PAUSE: Nanos = 300 * SECOND;
 
 /// A host that starts greets those that run, so later rounds only make up for losses and for age.
 #[derive(Default)]
 pub(super) struct Rounds {
     due: Option<Nanos>,
-    pause: Nanos,
+    pauses: usize,
     /// How many companions this round has passed.
     passed: usize,
 }
@@ -51,8 +52,9 @@ impl Rounds {
         let wait = match next {
             Some(_) => FROM_ONE.max(TO_ONE * (chain.active().len() / all.len()) as u64),
             None => {
-                (self.passed, self.pause) = (0, (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE));
-                self.pause - random() % (self.pause / 2)
+                let pause = *FIRST_PAUSES.get(self.pauses).unwrap_or(&LONGEST_PAUSE);
+                (self.passed, self.pauses) = (0, self.pauses + 1);
+                pause - random() % (pause / 4)
             }
         };
         self.due = Some(now + wait);
