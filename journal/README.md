@@ -89,7 +89,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [wiped-root.md](wiped-root.md) | Why a wiped voter waits as a copy does, and what sound work that could stop |
 | | [hosts-that-return.md](hosts-that-return.md) | Destroyed, forgotten and given-up hosts that run again |
 | | [bound-sources.md](bound-sources.md) | A call succeeds only when the log has its sources' sums, and what that does to the main job |
-| | [lost-pages.md](lost-pages.md) | A sender dates no file, and proves only that the kernel has lost none of it |
+| | [lost-pages.md](lost-pages.md), [lost-pages-by-inference.md](lost-pages-by-inference.md) | A late opening needs a descriptor that was there all along, and the proofs that this replaced |
 | | [clients-and-bound-sources.md](clients-and-bound-sources.md) | Which of the clients' sources are final, and how a call waits |
 | | [bytes-of-the-call.md](bytes-of-the-call.md) | The dating of files, which bound sources replaced |
 | | [unsynced-sources.md](unsynced-sources.md) | Power cuts and failed writebacks on a sender |
@@ -104,6 +104,9 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [one-key-two-machines.md](one-key-two-machines.md) | One key on two machines: generations name addresses, and a move fences the first |
 | | [inheritance.md](inheritance.md) | How records reach their groups in the upgrade |
 | | [copies-are-members.md](copies-are-members.md) | One mechanism for second copies, repairs, moves and remote reads |
+| | [wholeness.md](wholeness.md) | When a holder is whole |
+| | [one-version-after-failure.md](one-version-after-failure.md) | One version of each flow after a failure |
+| | [fresh-answers.md](fresh-answers.md) | One check against answers from memory |
 | | [leaving-with-the-last-copy.md](leaving-with-the-last-copy.md) | When a host may leave, and what the soak and a test found in copies |
 | | [batches-have-fates.md](batches-have-fates.md) | Why a batch's fate is an entry in its coflow's log |
 | | [ranges-of-partitions.md](ranges-of-partitions.md) | Why the steward names the flows of a range of partitions |
@@ -152,6 +155,8 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [operator-tools.md](operator-tools.md) | Installing, watching and maintaining |
 | | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
 | | [spark-width.md](spark-width.md), [spark-bad-hosts.md](spark-bad-hosts.md) | Wide stages and small blocks, and going round a bad host |
+| | [spark-unrepeatable-maps.md](spark-unrepeatable-maps.md), [spark-overhead.md](spark-overhead.md) | Keeping the maps that could change, and what the plugin costs |
+| | [spark-written-rows.md](spark-written-rows.md), [spark-list-of-outputs.md](spark-list-of-outputs.md) | Comparing what a map wrote, and one gate onto the list of outputs |
 | | [spark-keeping.md](spark-keeping.md) | Keeping Spark's map outputs on other hosts, and the automatic default |
 | | [exact-values-in-python.md](exact-values-in-python.md) | Which types are joined, and how an empty partition gets its columns |
 | | [pieces-of-tables.md](pieces-of-tables.md) | Splitting any table, trimming dictionaries and views, and Dask on a full disk |
