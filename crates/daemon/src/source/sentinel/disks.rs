@@ -6,13 +6,14 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::thread;
 
 use rustix::fs::{
     AtFlags, Mode, OFlags, StatxFlags, fstat, major, minor, open, openat, statx, syncfs,
 };
 use rustix::io::retry_on_intr;
+use rustix::thread::{CapabilitySet, capabilities};
 use tagflow_protocol::{Nanos, SECOND};
 use tagflow_store::mountinfo::Mount;
 
@@ -25,6 +26,11 @@ const KINDS: [&str; 5] = ["ext2", "ext3", "ext4", "xfs", "btrfs"];
 /// It looks at the mounts each second. After a longer gap, one may have come, had a call, and gone.
 const LONGEST_GAP: Nanos = 3 * SECOND;
 const LOCATION: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+
+/// Even a look at a mount can make an `umount` fail, so one that could not be copied gets none.
+static MAY_COPY: LazyLock<bool> = LazyLock::new(|| {
+    capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_ADMIN))
+});
 
 /// Empty while it is being opened, and `None` if it could not be.
 type Slot = Arc<OnceLock<Option<Post>>>;
@@ -97,7 +103,7 @@ impl Disks {
         let mut old = std::mem::take(&mut self.posts);
         for mount in table.iter().filter(|it| KINDS.contains(&&*it.kind)) {
             let has_root = roots.iter().any(|it| has_root(mount, it));
-            if !has_root && !has_sources(mount) {
+            if !(has_root || (*MAY_COPY && has_sources(mount))) {
                 continue;
             }
             // One that could not be opened may have been covered by another mount.
