@@ -102,10 +102,14 @@ class Record:
     link_gbps: float = 0.1
 
     def upgrade_explains(self, cause: Json, named: float, at: float) -> bool:
-        """An older release answered calls without sums, so a source that it left unfinished may have no proof."""
+        """An older release had no sentinel, or answered calls without sums. So what it left unfinished may have no proof."""
+        words = {
+            "source_missing": "a release before 0.7.0 took its call",
+            "source_changed": "is not known to have stayed on one mount",
+        }.get(cause["code"])
         return (
-            cause["code"] == "source_missing"
-            and "a release before 0.7.0 took its call" in cause.get("message", "")
+            words is not None
+            and words in cause.get("message", "")
             and any(
                 fault.how == UPGRADE and named < fault.end and fault.start < at
                 for fault in self.faults

@@ -147,6 +147,9 @@ class History:
                 return self.record.upgrade_explains(cause, named, by) or any(
                     self.may_miss_source(flow, by) for flow in flows
                 )
+            case "source_changed":
+                named = min(map(self.first_named, flows), default=inf)
+                return self.record.upgrade_explains(cause, named, by)
             case "withdrawn":
                 return any(self.did("withdraw", batch, by) for batch, _ in flows)
             case "superseded":

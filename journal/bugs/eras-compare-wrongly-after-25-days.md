@@ -8,4 +8,6 @@
 
 **Fix.** They are compared by how long ago they began. That wraps too, but the cluster's era then looks younger only while its age, modulo 49.7 days, is below that of a host that has yet to hear any peer. It costs ages and no right answer. Wider readings would add two bytes to every control datagram.
 
-**Test.** `a_restarted_clock_joins_an_era_of_any_age`.
+**Test.** `a_restarted_host_tells_an_age_only_once_it_has_heard_a_peer_that_ran_on`.
+
+**Since then,** eras have moved to a [steady clock](../lost-pages.md), and carry their seniority across a wrap.

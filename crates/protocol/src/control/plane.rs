@@ -190,7 +190,7 @@ impl Plane {
         self.control.cx.disks.are_excused = true;
     }
 
-    /// The logical clock's reading.
+    /// The reading of the clock that dates calls.
     pub fn date(&self) -> super::Date {
         self.control.cx.date()
     }

@@ -24,7 +24,7 @@ use crate::source::pinned::Pinned;
 
 /// For a sentinel's start or welcome, and between two tries.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// The logical clock creeps ahead of the machine's, so the sentinel is told of it again after so long.
+/// The steady clock creeps ahead of the machine's, so the sentinel is told of it again after so long.
 const READING_LIFE_MS: u32 = 10_000;
 
 static LINK: Mutex<Link> = Mutex::new(Link {
@@ -130,7 +130,7 @@ impl Link {
     }
 }
 
-/// Takes the logical clock's reading at this time.
+/// Takes the steady clock's reading at this time.
 pub fn note_date(now: Nanos, Date { era, ms }: Date) {
     let mut link = LINK.lock().unwrap();
     let is_fresh = |it: Reading| it.era == era && ms.wrapping_sub(it.ms) < READING_LIFE_MS;
@@ -141,7 +141,7 @@ pub fn note_date(now: Nanos, Date { era, ms }: Date) {
     }
 }
 
-/// What the last daemon's logical clock would read at this time, had it run on.
+/// What the last daemon's steady clock would read at this time, had it run on.
 pub fn earlier_date(now: Nanos) -> Option<Date> {
     let Reading { era, ms, at } = LINK.lock().unwrap().reading?;
     let ms = ms.wrapping_add(((clock::to_machine(now as i64) - at) / MILLISECOND as i64) as u32);

@@ -47,7 +47,7 @@ struct Welcome {
     reading: Option<Reading>,
 }
 
-/// A daemon's logical clock. With it, the next daemon knows the age of a call though every host has restarted.
+/// A daemon's steady clock. With it, the next daemon knows the age of a call though every host has restarted.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Reading {
     era: u32,

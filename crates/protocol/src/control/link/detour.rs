@@ -111,13 +111,7 @@ impl Link {
     }
 
     /// Returns the clock reading of the host that made the datagram, if it is for this one.
-    pub(super) fn on_hop(
-        &mut self,
-        now: Nanos,
-        by: HostId,
-        hop: Hop,
-        rest: &[u8],
-    ) -> Option<super::Date> {
+    pub(super) fn on_hop(&mut self, now: Nanos, by: HostId, hop: Hop, rest: &[u8]) -> Option<u32> {
         match hop {
             Hop::To { host, listed } => {
                 self.detours

@@ -68,10 +68,10 @@ const DROPPED: u64 = 8 << 32;
 /// The coflow neither completes with other bytes in it, nor serves any.
 pub type Reading = (FlowId, Digest);
 
-/// A reading of the logical clock in milliseconds, wrapping, as every control datagram carries it.
+/// A reading of the steady clock in milliseconds, wrapping, as every control datagram carries it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Date {
-    /// The reading at which its era began.
+    /// Its era's name.
     #[n(0)]
     pub era: u32,
     #[n(1)]
@@ -92,7 +92,7 @@ pub struct Entry {
     /// The task that its batch is an attempt at.
     #[n(3)]
     pub task: Option<u32>,
-    /// The logical clock's reading when a steward took its call. Tag 4 had one with no era in formats 4 and 5,
+    /// The steady clock's reading when a steward took its call. Tag 4 had one with no era in formats 4 and 5,
     /// and is skipped: an upgrade stops all hosts, which ends every era.
     #[n(6)]
     pub date: Option<Date>,
@@ -147,7 +147,7 @@ impl Entry {
         }
     }
 
-    /// A batch or a reroute, as a steward takes it at this reading of the logical clock.
+    /// A batch or a reroute, as a steward takes it at this reading of the steady clock.
     pub fn taken_at(self, date: Date) -> Self {
         Self {
             date: Some(date),

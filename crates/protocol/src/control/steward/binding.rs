@@ -104,7 +104,7 @@ impl Steward {
         }
     }
 
-    /// The logical clock can jump, so a term goes by its own where it can.
+    /// An era can end, so a term goes by its own where it can.
     fn age_of(&self, cx: &Context, call: u32) -> Option<Nanos> {
         if let Ok(at) = self.taken.binary_search_by_key(&call, |it| it.0) {
             return Some(cx.now() - self.taken[at].1);
