@@ -154,7 +154,7 @@ Seeds 5001002324, 5002000809, 5002001736 and 5004000045 no longer failed on 2d06
 | Another ticket in a withheld release | Sound. The ticket must have been seen on a disk or at a source under that ID before the loss, and the answer has no verdict |
 | The refusal of a flow that was synced near or after its coflow's failure | It hid a bug, and is gone. It still excuses the deletion of such a flow |
 
-Of the shelved work's excuses we took three, each narrower. A handed-over receiver's reroute may be refused only if the client had heard no verdict. An own ID needs fast clocks. A `host_lost` for lack of room must name the host that refused.
+Of the shelved work's excuses we took three, and narrowed two. A handed-over receiver's reroute may be refused only if the client had heard no verdict. A `host_lost` for lack of room must name the host that refused.
 We left out a longer wait for a hung disk, a coflow that the checker cannot see, and `MoveAtRisk`.
 
 ### Fresh seeds
@@ -163,3 +163,15 @@ The first 1,900, from all ranges, broke no promise. They ran with the fix for la
 
 Seed 4282000157 then failed, just after those fixes. A hung disk had blocked the root for two minutes, in which its stewards beat each other and doubled their rests, up to 16 s. A steward forgets those defeats when a voter or an epoch comes, and a disk that answers again brings neither. So a wiped voter's confirmation waited 12 s in a resting steward's queue, and its group took no new ID meanwhile.
 To forget the defeats on any sign that a rival's write was chosen should end that. It is not built.
+That was one of 2,300.
+
+Once failed coflows served one version, 5 of the next 3,600 failed:
+
+| Seed | How it showed | Cause |
+|---|---|---|
+| 4283000269 | A failed coflow's read was refused in the very nanosecond of its flow's sync | The checker's. It now allows the lag between the transport and the control plane, 5 ms, where it had allowed 5 s |
+| 4083000244, 83000338 | `conflict` for an own ID | The checker's. We had narrowed that excuse to clocks that are a day fast, and two hours are enough. The dates of the releases alone now decide |
+| 5083000370 | A flow was fetched again | A lost quorum forgot a move, and took the heir's disk, so the fetch was needed. This is what `MoveAtRisk` excused. It stays unexcused |
+| 4083000257 | A read waited over 10 s, and four coflows with it | Not traced. A lone host near its tenant's quota had restarted with a late disk. It offers the flows to itself, takes none, and reports no holdup |
+
+The goal of 30,000 clean seeds is not met.

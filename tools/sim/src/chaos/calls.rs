@@ -395,7 +395,13 @@ impl Chaos<'_> {
     ) -> Option<HostId> {
         let job = &self.jobs[call.job];
         let ticket = job.ticket?;
-        let mut holders = (self.members_with(world, (ticket, flow), call.made)).into_iter();
+        // A flow that is synced after its coflow's failure is saved once the control plane hears of that.
+        let has_failed = matches!(job.verdict, Some((_, Verdict::Failed(_))));
+        let holders = self
+            .members_with(world, (ticket, flow), call.made)
+            .into_iter();
+        let mut holders = holders
+            .filter(|&it| !(has_failed && self.saved.was_just_synced(it, ticket, flow, call.made)));
         // The verdict's sum proves a lot that is whole.
         let lacks_some_of_lot = |host| {
             let mut lot =
@@ -597,7 +603,6 @@ impl Chaos<'_> {
             |it: &CoflowId| it.created_ms() > id.created_ms() + self.limits.retention / MILLISECOND;
         error.code == Code::Conflict
             && error.message.contains("releases with later dates")
-            && self.wild_clocks
             && !id.is_issued()
             && ids.into_iter().filter(is_later).count() > self.limits.max_tombstones.div_ceil(64)
     }

@@ -72,6 +72,12 @@ impl SavedFlows {
         got_at.is_some() && got_at <= self.lost_at.get(&host)
     }
 
+    /// Whether the host's control plane may not have heard of the flow's sync at that time.
+    pub fn was_just_synced(&self, host: HostId, coflow: Ticket, flow: FlowId, at: Nanos) -> bool {
+        let got_at = self.get(coflow, flow).and_then(|it| it.holders.get(&host));
+        got_at.is_some_and(|&it| at <= it + LONGEST_LAG)
+    }
+
     /// Whether the host is without the right bytes of a flow that has any.
     pub fn lacks(&self, world: &World, host: HostId, coflow: Ticket, flow: FlowId) -> bool {
         self.get(coflow, flow).is_some_and(|it| it.owner.is_some())
