@@ -27,6 +27,7 @@ fn needs_chain(call: &Call) -> bool {
             | Call::Spend(_)
             | Call::Announce
             | Call::Look(_)
+            | Call::Headway(_)
             | Call::List(_)
             | Call::Accounts
             | Call::Interview(_)

@@ -33,6 +33,7 @@ impl Control {
                 | Call::ReadOn
                 | Call::Borrow { .. }
                 | Call::Spend(_)
+                | Call::Headway(_)
                 | Call::Announce
                 | Call::List(_)
                 | Call::Accounts
@@ -69,6 +70,10 @@ impl Control {
             Call::Look(flows) => {
                 let sights = self.members.look(&mut self.cx, net, &caller, id, &flows);
                 return self.cx.reply(request, sights);
+            }
+            Call::Headway(batches) => {
+                let headway = self.members.headway(net, &caller, id, &batches);
+                return self.cx.reply(request, headway);
             }
             Call::LogSums(by) => {
                 let logging = self.members.log_sums(&mut self.cx, net, id, by);
@@ -241,6 +246,7 @@ impl Control {
             | Call::Spend(_)
             | Call::Announce
             | Call::Look(_)
+            | Call::Headway(_)
             | Call::Issue
             | Call::Permit
             | Call::LogSums(_)

@@ -16,7 +16,7 @@ const RECOVERY: Duration = Duration::from_secs(3);
 
 impl Reading {
     pub async fn locate(&self, flow: FlowId) -> Located {
-        let mut since = None;
+        let (mut since, _wait) = (None, self.awaited.add(flow));
         loop {
             let located = self.locate_once(flow).await;
             let Err(failure) = &located else {

@@ -2,6 +2,7 @@
 //! socket.
 
 mod locating;
+mod vigil;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -51,6 +52,8 @@ struct Loaded {
     content: Content,
     /// The flows whose last bytes it has.
     ended: Vec<FlowId>,
+    /// Its last flow has more to come.
+    is_cut: bool,
 }
 
 impl Loaded {
@@ -86,6 +89,7 @@ pub struct Reading {
     loan: Loan,
     /// The flow that it found on this host last.
     found_here: Mutex<Option<FlowId>>,
+    awaited: vigil::Awaited,
 }
 
 impl Reading {
@@ -106,6 +110,7 @@ impl Reading {
             repairing: AtomicBool::new(false),
             loan,
             found_here: Mutex::default(),
+            awaited: Default::default(),
             _hold: Hold::start(&app, id, &caller, connection),
             connection: connection.clone(),
             app,
@@ -157,10 +162,10 @@ impl Reading {
         parts: impl Stream<Item = Vec<Located>> + Send + 'static,
         connection: Connection,
     ) -> Result<(Body, Content), Refusal> {
-        let (framing, this) = (self.framing, self.clone());
+        let (framing, this, watcher) = (self.framing, self.clone(), self.clone());
         let mut allowance = self.app.read_ahead.for_call(connection);
         let mut parts = parts.fuse().boxed();
-        let mut waiting = VecDeque::from(parts.next().await.unwrap_or_default());
+        let mut waiting = VecDeque::from(self.in_time(parts.next()).await?.unwrap_or_default());
         let mut early = early_loads(waiting.iter().flatten().map(|it| it.span.length).sum());
         let ahead = early.len();
         let cut = stream::poll_fn(move |cx| {
@@ -176,26 +181,40 @@ impl Reading {
             .flatten()
             .inspect_ok(move |it| this.loan.spend(&this.app, this.id, &this.caller, &it.ended))
             .boxed();
-        let first = loads.next().await.transpose()?;
+        let first = watcher.in_time(loads.next()).await?.transpose()?;
         let content = first
             .as_ref()
             .map(|first| first.content)
             .unwrap_or_default();
         let loads = stream::iter(first.map(Ok)).chain(loads);
         // A failure ends the body at once, without waiting for the flows after it.
-        let chunks = stream::unfold(Some((loads, content)), move |state| async move {
-            let (mut loads, before) = state?;
-            let next = loads.next().await?;
+        let start = Some((watcher, loads, content, false));
+        let chunks = stream::unfold(start, move |state| async move {
+            let (watcher, mut loads, before, is_cut) = state?;
+            let next = match watcher.in_time(loads.next()).await {
+                Ok(next) => next?,
+                Err(refusal) => Err(watcher.failure_of_wait(refusal, is_cut)),
+            };
             let (chunks, rest) = match next.and_then(|next| next.after(before)) {
                 Ok(next) => {
                     let chunks = next.chunks.into_iter().map(Ok).collect();
-                    (chunks, Some((loads, next.content)))
+                    (chunks, Some((watcher, loads, next.content, next.is_cut)))
                 }
                 Err(failure) => (vec![failure.into_frame(framing)], None),
             };
             Some((stream::iter(chunks), rest))
         });
         Ok((Body::from_stream(chunks.flatten()), content))
+    }
+
+    /// An error's frame must name a flow, and cannot stand within one.
+    fn failure_of_wait(&self, refusal: Refusal, is_cut: bool) -> Failure {
+        let flow = self.awaited.first();
+        Failure {
+            flow: flow.unwrap_or(FlowId { batch: 0, index: 0 }),
+            refusal,
+            within_flow: is_cut || flow.is_none(),
+        }
     }
 
     /// A load that cannot be read at once is read part by part. So each flow has its own answer, and none waits
@@ -259,6 +278,7 @@ impl Reading {
         let ended = parts.iter().filter(|it| it.ends());
         Ok(Loaded {
             ended: ended.map(|it| it.flow).collect(),
+            is_cut: !parts[parts.len() - 1].ends(),
             chunks,
             continues: (!parts[0].leads).then_some((parts[0].flow, contents[0])),
             content: contents[contents.len() - 1],
@@ -280,10 +300,8 @@ impl Reading {
                 .await
                 .map_err(|it| fail(it.refusal))?;
             part.check_place(&located).map_err(fail)?;
-            if located.span.key != part.span.key {
-                let mut replacements = self.replacements.lock().unwrap();
-                replacements.insert(part.span.key, located.span.key);
-            }
+            // A flow can also come back under its first key.
+            (self.replacements.lock().unwrap()).insert(part.span.key, located.span.key);
             attempt += 1;
             match self.try_load(&parts, is_small).await {
                 Err(refusal) if refusal.0.code == Code::Unavailable && attempt < ATTEMPTS => {}
@@ -555,6 +573,7 @@ mod tests {
                 continues: Some((FlowId { batch: 0, index: 0 }, found)),
                 content: found,
                 ended: Vec::new(),
+                is_cut: false,
             };
             loaded.after(content(b"old")).is_ok()
         };
