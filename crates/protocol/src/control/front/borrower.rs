@@ -37,6 +37,8 @@ struct Loan {
     flows: Vec<Run>,
     in_order: bool,
     profile: Option<Profile>,
+    /// What its read has had from this host's own copies before it began.
+    spent: Vec<FlowId>,
     /// Readers that wait for a steward to say which of the flows it must have.
     parked: Vec<(RequestId, FlowId)>,
     parked_at: Nanos,
@@ -62,6 +64,7 @@ impl Control {
             flows,
             in_order,
             profile: None,
+            spent: Vec::new(),
             parked: Vec::new(),
             parked_at: 0,
             is_calling: false,
@@ -83,10 +86,12 @@ impl Control {
     }
 
     pub(in crate::control) fn spend_loan(&mut self, caller: &Caller, flows: Vec<FlowId>) {
-        if let Some(number) = caller.loan
-            && let Some(profile) = self.loans.all.get(&number).and_then(|it| it.profile)
-            && self.members.spend(profile.ticket, flows)
-        {
+        let found = (caller.loan).and_then(|it| Some((it, self.loans.all.get_mut(&it)?)));
+        let Some((number, loan)) = found else { return };
+        let Some(profile) = loan.profile else {
+            return loan.spent.extend(flows);
+        };
+        if self.members.spend(profile.ticket, flows) {
             let soon = self.cx.now() + self.cx.link().patience() / 100;
             self.cx.hasten_timer(Timer::Loan(number), soon);
         }
@@ -180,7 +185,8 @@ impl Control {
         let Some((brief, share)) = share else { return };
         loan.profile = Some(brief.profile);
         let order = loan.flows.iter().copied().filter(|_| loan.in_order);
-        let borrowed = Borrowed::new(number, order.collect(), loan.caller.waits_idly);
+        let mut borrowed = Borrowed::new(number, order.collect(), loan.caller.waits_idly);
+        borrowed.spend(std::mem::take(&mut loan.spent));
         if let Err(error) = self
             .members
             .borrow(&mut self.cx, net, borrowed, *brief, share)

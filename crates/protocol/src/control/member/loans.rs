@@ -60,6 +60,7 @@ impl Members {
             );
         }
         flows.retain(|flow| member.incoming.get(flow) == Some(&None));
+        loan.keep_nearest(&mut flows);
         flows.sort_unstable();
         flows.dedup();
         Some(Run::cover(flows))

@@ -17,6 +17,8 @@ use crate::{FlowId, Run};
 
 /// How many bytes a loan leaves for each that it holds.
 const LEFT_FOR_EACH: u64 = 3;
+/// However large its flows, a short loan asks for so many at once.
+const FEWEST_ASKED: usize = 16;
 
 #[derive(Default)]
 pub struct Borrowed {
@@ -29,6 +31,8 @@ pub struct Borrowed {
     pub is_for_sources: bool,
     /// From then on the place of each.
     places: FxHashMap<FlowId, u64>,
+    /// About how many flows it has room for.
+    reach: usize,
     /// The flows that the read has had, and those of them that may still be on the disk.
     pub spent: BTreeSet<FlowId>,
     kept: Vec<FlowId>,
@@ -49,6 +53,14 @@ impl Borrowed {
         self.kept.extend(flows);
     }
 
+    /// Leaves out what an ordered read is far from having room for. Those flows' offers would delay the next one's.
+    pub fn keep_nearest(&self, flows: &mut Vec<FlowId>) {
+        if !self.places.is_empty() && !self.is_for_sources {
+            flows.sort_by_cached_key(|&it| self.place_of(it));
+            flows.truncate(self.reach.max(FEWEST_ASKED));
+        }
+    }
+
     pub fn place_of(&self, flow: FlowId) -> Option<u64> {
         self.places.get(&flow).copied()
     }
@@ -67,12 +79,31 @@ impl Member {
         }
     }
 
+    /// A flow has come. If the read has had it from this host's own copy, nothing else would free its room.
+    pub(super) fn note_borrowed(&mut self, all: &Resources, flow: FlowId) {
+        let key = self.key_of(flow);
+        if let Some(loan) = &mut self.loan
+            && loan.spent.contains(&flow)
+            && !all.readers.wait_for(key)
+        {
+            loan.kept.push(flow);
+        }
+    }
+
     /// Frees what a loan can do without. Returns whether more room will come of that, or of its read.
     pub(super) fn thin_loan(&mut self, cx: &mut Context, all: &Resources, net: &mut Port) -> bool {
         let Some(loan) = &mut self.loan else {
             return false;
         };
         loan.is_short = true;
+        let offered = self.room.waiting.values().sum::<u64>();
+        if let Some(usual) = offered.checked_div(self.room.waiting.len() as u64) {
+            let room = all
+                .ledger
+                .unpromised()
+                .saturating_add(self.room.charge.allowed);
+            loan.reach = (room / (LEFT_FOR_EACH + 1) / usual.max(1)) as usize;
+        }
         for (flow, place) in loan.order.drain(..).flat_map(Run::flows).zip(0..) {
             loan.places.entry(flow).or_insert(place);
         }

@@ -27,6 +27,7 @@ impl Member {
                 return false;
             };
             self.receive(flow, copy);
+            self.note_borrowed(all, flow);
             true
         });
         if flows.is_empty() {

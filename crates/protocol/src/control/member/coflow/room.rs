@@ -171,6 +171,10 @@ impl Member {
         if doomed || !(wants_more || unwritable) {
             self.room.retry_at = None;
             self.room.waiting.clear();
+        } else if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
+            // The last reservations may not have been synced, and come back with their shares. Nobody is refused for that.
+            self.room.waiting_since = cx.now();
+            self.retry_soon(cx);
         } else if let Err(error) = self.find_room(cx, all, uncovered) {
             // Flows that the transport has yet to drop still count as offered.
             let is_thinned = self.thin_loan(cx, all, net);
@@ -274,16 +278,17 @@ impl Member {
         }
         let needed = self.room_needed_for(self.room.waiting.len(), more);
         (all.ledger).check_room(cx, tenant, (needed, 0), Some(self.ticket))?;
-        if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
-            // The last reservations may not have been synced, and come back with their shares.
-            return Err(all.ledger.no_space(cx, more));
-        }
         self.set_charge(all, charge);
         self.room.overran |= more > 0;
         self.room.waiting.clear();
         self.room.in_doubt |= more > 0 && !all.unowned.is_empty();
         self.room.retry_at = None;
         Ok(())
+    }
+
+    fn retry_soon(&mut self, cx: &Context) {
+        self.room.retry_at = self.room.retry_at.filter(|&at| at > cx.now());
+        self.room.retry_at.get_or_insert(cx.now() + RETRY);
     }
 
     fn wait_for_room(
@@ -302,8 +307,7 @@ impl Member {
         };
         let in_time = cx.now() < self.room.waiting_since + longest;
         if in_time && may_pass {
-            self.room.retry_at = self.room.retry_at.filter(|&at| at > cx.now());
-            self.room.retry_at.get_or_insert(cx.now() + RETRY);
+            self.retry_soon(cx);
         } else if self.is_complete() {
             // The verdict stands, so the flows go on waiting, and their readers are told why.
             let error = match &self.loan {
