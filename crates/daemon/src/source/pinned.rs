@@ -224,7 +224,7 @@ impl Pinned {
 
     pub fn unwritten(&self, cause: io::Error) -> Fault {
         let cause = format_args!("may have lost bytes on the way to its disk: {cause}");
-        unusable(Code::SourceMissing, &self.path, cause)
+        unusable(Code::HostLost, &self.path, cause)
     }
 
     pub fn state(&self) -> FileState {

@@ -19,6 +19,9 @@ pub fn check_kept(roots: &Roots, path: &str, saved: (u64, Digest)) -> Result<(),
             Err(error(Code::Conflict, path, cause))
         }
         Err(Fault::Busy) => Err(error(Code::Unavailable, path, "cannot be read just now")),
+        Err(Fault::Unusable(error)) if error.code == Code::HostLost => {
+            Err(Error::new(Code::SourceMissing, error.message))
+        }
         Err(Fault::Passing(error) | Fault::Unusable(error)) => Err(error),
     }
 }

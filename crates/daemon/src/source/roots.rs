@@ -318,7 +318,11 @@ pub(super) fn io_fault(path: &str, cause: io::Error) -> Fault {
             return Fault::Passing(error(Code::SourceChanged, path, cause));
         }
         Some(Errno::ACCESS | Errno::PERM | Errno::LOOP) => Code::SourceForbidden,
-        _ => Code::SourceMissing,
+        Some(Errno::NOENT | Errno::NOTDIR | Errno::ISDIR | Errno::NAMETOOLONG) => {
+            Code::SourceMissing
+        }
+        // The file may be whole, as on a mount that hangs.
+        _ => Code::HostLost,
     };
     unusable(code, path, format_args!("cannot be read: {cause}"))
 }

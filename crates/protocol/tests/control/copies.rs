@@ -84,7 +84,7 @@ fn a_copy_that_cannot_be_proved_is_kept_until_another_is_saved() {
     doubt_copies(&mut cluster);
     cluster.disks.get_mut(&2).unwrap().flows.pop_last();
     cluster.boot(2);
-    assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
+    assert_eq!(read(&mut cluster, id, 0), Err(Code::HostLost));
     // The first flow is right, and its source goes. The second source is put right.
     cluster.files.insert("data-1".into(), None);
     rewrite(&mut cluster, 3, 0);
@@ -201,7 +201,7 @@ fn an_unproven_copy_that_cannot_be_read_is_not_put_back_unread() {
     cluster.sleep(10 * SECOND);
     let reply = cluster.take_reply(request);
     assert!(
-        matches!(&reply, Some(Response::Error(error)) if error.code == Code::DataLost),
+        matches!(&reply, Some(Response::Error(error)) if error.code == Code::HostLost),
         "{reply:?}"
     );
 

@@ -119,7 +119,7 @@ fn no_flow_is_fetched_until_the_senders_digests_make_the_receivers_sum() {
         cluster.sleep(2 * SECOND);
         assert_eq!(
             [0, 2].map(|i| read(&mut cluster, id, i)),
-            [Err(Code::DataLost); 2]
+            [Err(Code::HostLost); 2]
         );
     }
     assert_eq!(crate::reroutes::flows_received(&cluster, 2), 0);
@@ -182,7 +182,7 @@ fn while_no_choice_is_right_the_earlier_copies_stay() {
     let (mut cluster, id) = half_right([Some(2), Some(2)]);
     // Its flows would prove the first one by its source's sum.
     cluster.kill(4);
-    assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
+    assert_eq!(read(&mut cluster, id, 0), Err(Code::HostLost));
     assert_eq!(cluster.disks[&2].flows.len(), 2);
     set_sources(&mut cluster, [None, Some(0)]);
     cluster.sleep(2 * SECOND);

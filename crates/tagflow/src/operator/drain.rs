@@ -104,7 +104,7 @@ pub async fn name_hosts_down(client: &Client) -> Result<()> {
 
 /// Says which coflows hold up a drain, and may `wait` until there are none.
 pub async fn watch(client: &Client, wait: bool) -> Result<HostInfo> {
-    let (mut told, mut polls) = (0, 0);
+    let (mut told, mut polls, mut explained) = (0, 0, String::new());
     loop {
         let info = client.host().await?;
         let (host, left) = (info.host, info.unmoved_coflows.unwrap_or(info.live_coflows));
@@ -125,8 +125,13 @@ pub async fn watch(client: &Client, wait: bool) -> Result<HostInfo> {
                 }
             }
             name_disks_out_of_use(client).await?;
-        } else if info.unmoved_coflows > Some(0) && polls == QUIET_POLLS {
-            explain_unmoved(client, host).await?;
+        } else if info.unmoved_coflows > Some(0) && polls > 0 && polls % QUIET_POLLS == 0 {
+            // The reason may take longer to find than the first wait.
+            let reasons = explain_unmoved(client, host).await?;
+            if reasons != explained {
+                print!("{reasons}");
+                explained = reasons;
+            }
         }
         if left == 0 || !wait {
             return Ok(info);
@@ -149,8 +154,8 @@ async fn name_disks_out_of_use(client: &Client) -> Result<()> {
 }
 
 /// Says why some coflows have yet to be moved off the host.
-async fn explain_unmoved(client: &Client, host: HostId) -> Result<()> {
-    let mut shown = 0;
+async fn explain_unmoved(client: &Client, host: HostId) -> Result<String> {
+    let mut lines = Vec::new();
     for held in client.list(None, EXAMINED).await? {
         let reason = match client.status(held.id).await {
             Ok(status) if status.state == State::Complete => {
@@ -173,11 +178,10 @@ async fn explain_unmoved(client: &Client, host: HostId) -> Result<()> {
             Ok(_) => "it has no verdict yet, and still needs this host".into(),
             Err(error) => plain(&error.to_string()).to_string(),
         };
-        println!("  {}: {reason}", held.id);
-        shown += 1;
-        if shown == SHOWN {
+        lines.push(format!("  {}: {reason}\n", held.id));
+        if lines.len() == SHOWN {
             break;
         }
     }
-    Ok(())
+    Ok(lines.concat())
 }

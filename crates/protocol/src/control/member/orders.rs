@@ -66,7 +66,7 @@ impl Members {
             }
             ToMember::Proved(terms, unheard) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
-                    member.note_unheard(cx, unheard);
+                    member.note_unheard(unheard);
                     member.on_proved(cx, all, net, terms)
                 });
             }

@@ -70,8 +70,9 @@ pub enum ToMember {
     #[n(24)]
     Guess(#[n(0)] u64, #[n(1)] Vec<Run>),
     /// Precedes [`Self::Sought`]. Their sources' sums prove these terms, and those flows' proofs lack that host's word.
+    /// The flag says whether it has been silent for the host timeout.
     #[n(25)]
-    Proved(#[n(0)] Vec<Reading>, #[n(1)] Vec<(FlowId, HostId)>),
+    Proved(#[n(0)] Vec<Reading>, #[n(1)] Vec<(FlowId, HostId, bool)>),
     /// Tell this sender which terms these flows seem to have.
     #[n(26)]
     TellTerms(#[n(0)] HostId, #[n(1)] Vec<Run>),

@@ -491,8 +491,13 @@ impl Member {
                 .map(|number| (*number, &batches.all[number]))
         };
         let flows = Vec::from_iter(wanting().flat_map(|(number, batch)| batch.incoming(number)));
-        let is_hopeless =
-            wanting().all(|it| it.1.fault.is_some()) && !all.readers.any_of(self.ticket);
+        // A silent host or an unreadable source may be back at any time, and a seal must not find the old loss.
+        let is_lasting = |it: &Batch| {
+            it.fault
+                .as_ref()
+                .is_some_and(|it| it.code != Code::HostLost)
+        };
+        let is_hopeless = wanting().all(|it| is_lasting(it.1)) && !all.readers.any_of(self.ticket);
         let pause = if is_hopeless {
             cx.config().host_timeout
         } else {

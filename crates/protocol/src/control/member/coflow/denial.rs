@@ -2,8 +2,8 @@
 //!
 //! That takes a *cause*: the source's answer, or the coflow's failure. It also takes proof that no copy is left. This
 //! host's disks must all work, and the steward must have asked every other place that may have the flow, after the
-//! cause was known. Anything less gives `unavailable` or `host_lost`. A read on another host is a *borrower* here,
-//! and gets the answer that a reader would.
+//! cause was known, and every holder that could prove a changed source. Anything less gives `unavailable` or `host_lost`,
+//! and loses no batch within the host timeout. A read on another host is a *borrower* here, and gets the answer that a reader would.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +33,8 @@ pub struct Denials {
     question: u64,
     /// The flows that nobody waits for, which a place that was out of reach may have, and when to ask again.
     postponed: Option<(Nanos, BTreeSet<FlowId>)>,
+    /// The flows whose last proof lacked the word of a host, and whether that host is lost.
+    unheard: BTreeMap<FlowId, (HostId, bool)>,
     borrowers: BTreeMap<FlowId, Borrower>,
     /// What each loan was last refused with, and until when that stands while the flow is looked for afresh.
     told: BTreeMap<(FlowId, Ticket), (Error, Nanos)>,
@@ -84,7 +86,8 @@ impl Member {
 
     /// A source that has other bytes is not asked again, so nothing else would repeat the search.
     fn seek_later(&mut self, cx: &Context, flow: FlowId) {
-        if self.copy_of(flow).is_none() && matches!(self.answer(flow), Some(Ok(_))) {
+        let may_change = self.copy_of(flow).is_none() || self.want_of_proof(flow).is_some();
+        if may_change && matches!(self.answer(flow), Some(Ok(_))) {
             let at = cx.now() + refetch_interval(cx).max(cx.config().host_timeout / 4);
             let postponed = &mut self.denials.get_or_insert_default().postponed;
             postponed
@@ -131,25 +134,29 @@ impl Member {
     pub(super) fn call_off_denial(&mut self, flow: FlowId) {
         if let Some(denials) = &mut self.denials {
             denials.unasked.remove(&flow);
+            denials.unheard.remove(&flow);
             denials.asked.entry(flow).and_modify(|cause| *cause = None);
         }
     }
 
-    /// Unless the coflow is complete, only those hosts could show that the sources still have these flows.
-    pub fn note_unheard(&mut self, cx: &Context, unheard: Vec<(FlowId, HostId)>) {
-        let is_complete = self.is_complete();
-        let Some(denials) = self.denials.as_mut().filter(|_| !is_complete) else {
-            return;
-        };
-        for (flow, host) in unheard {
-            if let Some(Some(cause)) = denials.asked.get_mut(&flow) {
-                let message = format!(
-                    "host {} lost the flow, whose source has changed, and host {host} has not said if the change is in its own part",
-                    cx.host()
-                );
-                *cause = Error::new(Code::HostLost, message).at(host);
-            }
+    /// Only those hosts could show that the sources still have these flows, unless this host's own sum has settled it.
+    pub fn note_unheard(&mut self, unheard: Vec<(FlowId, HostId, bool)>) {
+        if !unheard.is_empty()
+            && !self.has_sum_for_one_flow()
+            && let Some(denials) = &mut self.denials
+        {
+            let unheard = unheard.into_iter().map(|it| (it.0, (it.1, it.2)));
+            denials.unheard.extend(unheard);
         }
+    }
+
+    /// What keeps the flow's siblings from proving its source, and whether that has lasted for the host timeout.
+    pub(super) fn want_of_proof(&self, flow: FlowId) -> Option<(Error, bool)> {
+        let &(host, is_lost) = self.denials.as_ref()?.unheard.get(&flow)?;
+        let message = format!(
+            "the flow's source has changed, and host {host} has not said if the change is in its own part"
+        );
+        Some((Error::new(Code::HostLost, message).at(host), is_lost))
     }
 
     /// The last question may have died with its steward.
@@ -189,6 +196,7 @@ impl Member {
             denials.question,
             Vec::from_iter(denials.asked.keys().copied()),
         );
+        flows.iter().for_each(|it| _ = denials.unheard.remove(it));
         // Other places get flows only from a receiver that has had them.
         let is_only_place =
             self.failure().is_some() && self.derived_from.is_none() && self.content.first_hand;
@@ -280,6 +288,11 @@ impl Member {
                 Some(Whereabouts::Unknown(error)) => (Some(error.clone()), false),
                 Some(Whereabouts::Lost(error)) => (Some(error.clone()), true),
                 Some(Whereabouts::At(_)) | None => (None, true),
+            };
+            // What is not lost yet outranks what is, and a silence outranks `data_lost`.
+            let (obstacle, is_lost) = match self.want_of_proof(flow).filter(|_| is_lost) {
+                Some((silence, is_lost)) => (Some(silence), is_lost),
+                None => (obstacle, is_lost),
             };
             let has_no_source =
                 matches!(self.answer(flow), Some(Err(it)) if it.code == Code::DataLost);

@@ -201,12 +201,14 @@ impl Member {
         for (&sender, &mut (number, ref mut runs)) in
             vouchings.iter_mut().filter(|it| !it.1.1.is_empty())
         {
-            let is_safe = |flow| {
-                matches!(self.availability(cx, flow), Availability::Now(..))
-                    || self.has_spoilt_source(flow)
+            let is_exposed = |&flow: &FlowId| {
+                !matches!(self.availability(cx, flow), Availability::Now(..))
+                    && !self.has_spoilt_source(flow)
             };
-            if runs.drain(..).flat_map(Run::flows).all(is_safe) {
-                let word = ToSteward::Vouched(self.ticket, Departure { sender, number });
+            let exposed = runs.drain(..).flat_map(Run::flows).find(is_exposed);
+            let obstacle = exposed.and_then(|it| self.obstacle_to_source(it));
+            if exposed.is_none() || obstacle.is_some() {
+                let word = ToSteward::Vouched(self.ticket, Departure { sender, number }, obstacle);
                 cx.tell_steward(term.host, self.id, word);
             }
         }

@@ -314,11 +314,16 @@ pub(super) fn refetch_interval(cx: &Context) -> Nanos {
     4 * cx.link().patience()
 }
 
-/// What a flow's readers are told of its sender's answer. A silent one may come back with its source, until it is removed.
+/// What a flow's readers are told of its sender's answer. Only a source that is shown to be gone or changed is of no use.
+/// A silent sender may come back, and an unreadable source be mended, until the host is removed.
 pub(super) fn code_of_loss(cx: &Context, cause: &Error) -> Code {
     let seat = cause.host.and_then(|host| cx.chain().seat(host));
-    match cause.code == Code::HostLost && !seat.is_some_and(|it| it.has_left()) {
-        true => Code::HostLost,
-        false => Code::DataLost,
+    match cause.code {
+        // The last two come of an index that has changed.
+        Code::SourceMissing | Code::SourceChanged | Code::BadManifest | Code::TooLarge => {
+            Code::DataLost
+        }
+        _ if seat.is_some_and(|it| it.has_left()) => Code::DataLost,
+        _ => Code::HostLost,
     }
 }

@@ -304,7 +304,7 @@ impl Member {
     fn seek_unsourced(&mut self) {
         let mut flows = std::mem::take(&mut self.terms.get_or_insert_default().unsought);
         flows.retain(|&it| self.answer(it).is_some());
-        let is_due = |&it: &FlowId| self.has_spoilt_source(it) || self.copies.is_unproven(it);
+        let is_due = |&it: &FlowId| self.seems_spoilt(it) || self.copies.is_unproven(it);
         for flow in Vec::from_iter(flows.extract_if(.., is_due)) {
             self.seek(flow);
         }
@@ -440,8 +440,33 @@ impl Member {
         Error::new(Code::DataLost, message).at(cx.host())
     }
 
-    /// Whether the flow's sender has answered that it lacks the verdict's bytes.
+    /// Whether the verdict's sum has only one unknown term, and so settles it with no other host's word.
+    pub(super) fn has_sum_for_one_flow(&self) -> bool {
+        let mut open = (self.incoming.iter()).filter(|it| self.right_term(*it.0).is_none());
+        self.is_complete()
+            && matches!(self.content.recorded, Some(ContentSum::Digests(_)))
+            && open.nth(1).is_none()
+    }
+
+    /// Whether the flow's source is shown to be gone or changed. One that its siblings may yet prove is not.
     pub(super) fn has_spoilt_source(&self, flow: FlowId) -> bool {
+        let may_be_proved = self.unproved_term(flow).is_some()
+            && (self.awaits_search(flow) || self.want_of_proof(flow).is_some());
+        self.seems_spoilt(flow) && !may_be_proved
+    }
+
+    /// Why nobody can tell whether the flow's source is of use, if that is so.
+    pub(super) fn obstacle_to_source(&self, flow: FlowId) -> Option<Error> {
+        let answer = self.answer(flow)?.as_ref().err().cloned();
+        answer.or_else(|| Some(self.want_of_proof(flow)?.0))
+    }
+
+    fn awaits_search(&self, flow: FlowId) -> bool {
+        self.terms.iter().any(|it| it.unsought.contains(&flow)) || self.is_being_sought(flow)
+    }
+
+    /// Whether the flow's sender has answered that it lacks the verdict's bytes, as far as this host can tell alone.
+    fn seems_spoilt(&self, flow: FlowId) -> bool {
         // A sum that waits for a silent sender may yet prove this source right.
         let failure = self.terms.as_ref().and_then(|it| it.failure.as_ref());
         let has_failed = failure.is_some_and(|it| it.code == Code::DataLost);
@@ -457,10 +482,7 @@ impl Member {
         let failure = self.terms.as_ref().and_then(|it| it.failure.as_ref());
         let has_failed = failure.is_some_and(|it| it.code == Code::DataLost);
         let unproven = self.copies.unproven().take_while(move |_| has_failed);
-        let is_unsought = |flow| self.terms.iter().any(|it| it.unsought.contains(&flow));
-        unproven.filter(move |&it| {
-            self.has_spoilt_source(it) && !is_unsought(it) && !self.is_being_sought(it)
-        })
+        unproven.filter(move |&it| self.seems_spoilt(it) && !self.awaits_search(it))
     }
 
     pub(super) fn forget_answers(&mut self) {

@@ -14,7 +14,7 @@ use super::plan::{Condition, Holder};
 use crate::control::context::Context;
 use crate::control::message::{Departure, Excuse, ToMember};
 use crate::control::record::{Log, Record};
-use crate::request::Verdict;
+use crate::request::{Error, Verdict};
 use crate::{Digest, HostId, Nanos, Run, Ticket};
 
 pub struct Leaver {
@@ -41,6 +41,8 @@ struct Pledge {
     /// The holder that has vouched for them, and the serial of the share that it had.
     voucher: Option<(HostId, u32)>,
     ask_at: Nanos,
+    /// Why a holder last refused to.
+    obstacle: Option<Error>,
 }
 
 impl Crew {
@@ -74,6 +76,7 @@ impl Crew {
                     flows: Run::cover(senders.remove(&host)?),
                     voucher: None,
                     ask_at: stays_until,
+                    obstacle: None,
                 };
                 Some((lot, pledge))
             }));
@@ -133,7 +136,12 @@ impl Crew {
         }
     }
 
-    pub fn on_vouched(&mut self, from: HostId, ticket: Ticket, departure: Departure) {
+    pub fn on_vouched(
+        &mut self,
+        (from, ticket): (HostId, Ticket),
+        departure: Departure,
+        obstacle: Option<Error>,
+    ) {
         if let Some((name, Some(brief))) = self.holding(from, ticket)
             && let Some(holders) = &mut self.holders
             && let Some(leaver) = holders.leavers.get_mut(&departure.sender)
@@ -141,9 +149,24 @@ impl Crew {
             && leaver.number == departure.number
             && pledge.voucher.is_none()
         {
-            (pledge.voucher, leaver.open) = (Some((from, brief)), leaver.open - 1);
-            holders.stirred.insert(name);
+            pledge.obstacle = obstacle;
+            if pledge.obstacle.is_none() {
+                (pledge.voucher, leaver.open) = (Some((from, brief)), leaver.open - 1);
+                holders.stirred.insert(name);
+            }
         }
+    }
+
+    /// Why a leaver stays for a flow that this lot lacks, if its source is in doubt.
+    pub(super) fn obstacle_to_leaving(&self, name: HostId) -> Option<Error> {
+        let mut leavers = self.holders.iter().flat_map(|it| &it.leavers);
+        leavers.find_map(|(sender, leaver)| {
+            let cause = leaver.pledges.get(&name)?.obstacle.clone()?;
+            let message = format!(
+                "{cause}. Mend that, or give the flow up with `tagflow leave --now` on host {sender}"
+            );
+            Some(Error { message, ..cause })
+        })
     }
 
     pub(super) fn is_exposed(&self, name: HostId) -> bool {

@@ -127,7 +127,7 @@ impl Crew {
         for (seeker, mut proof) in std::mem::take(&mut self.holders_mut().proofs) {
             (proof.awaited).retain(|holder, _| cx.chain().is_member(holder.0));
             if proof.until <= cx.now() || proof.awaited.keys().all(|it| !answers(cx, it.0)) {
-                cx.tell_member(seeker.0, seeker.1, proof.finding());
+                cx.tell_member(seeker.0, seeker.1, proof.finding(cx));
                 self.start_search(cx, log, seeker, Some(proof.question), &proof.sought);
                 continue;
             } else if proof.ask_at <= cx.now() {
@@ -146,18 +146,27 @@ impl Crew {
 }
 
 impl Proof {
-    fn finding(&self) -> ToMember {
+    fn finding(&self, cx: &Context) -> ToMember {
         let (mut proved, mut unheard) = (Vec::new(), Vec::new());
-        let owed = self.awaited.iter();
-        let owed = BTreeMap::from_iter(owed.flat_map(|(at, all)| all.iter().map(|&it| (it, at.0))));
+        let mut owed = BTreeMap::<_, Vec<_>>::new();
+        for (&(host, _), flows) in &self.awaited {
+            (flows.iter()).for_each(|&it| owed.entry(it).or_default().push(host));
+        }
         for &(source, sum) in &self.sources {
             let claims = (source.flows()).filter_map(|it| Some((it, *self.claims.get(&it)?)));
             let add = |sum: Digest, flow| Some(sum.plus(*self.heard.get(&flow)?));
-            let mut unknown = source.flows().filter(|it| !self.heard.contains_key(it));
+            let unknown = source.flows().filter(|it| !self.heard.contains_key(it));
+            // Any holder can speak for a flow, and the proof needs every flow.
+            let best_for = |flow| {
+                owed.get(&flow)?
+                    .iter()
+                    .map(|&it| (cx.is_lost(it), it))
+                    .min()
+            };
             if source.flows().try_fold(Digest::default(), add) == Some(sum) {
                 proved.extend(claims);
-            } else if let Some(&host) = unknown.find_map(|it| owed.get(&it)) {
-                unheard.extend(claims.map(|it| (it.0, host)));
+            } else if let Some((is_lost, host)) = unknown.filter_map(best_for).max() {
+                unheard.extend(claims.map(|it| (it.0, host, is_lost)));
             }
         }
         ToMember::Proved(proved, unheard)

@@ -423,7 +423,7 @@ impl Crew {
                 receiver: name,
                 flows: self.flows_of_lot(name),
                 holders,
-                obstacle: setbacks.map(|it| it.last.clone()),
+                obstacle: (self.obstacle_to_leaving(name)).or(setbacks.map(|it| it.last.clone())),
             })
         };
         let lots = self.lots(record);
