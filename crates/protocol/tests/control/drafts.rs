@@ -152,3 +152,22 @@ fn a_draft_outlasts_seconds_of_its_stewards_silence_and_no_flow_moves_twice() {
         assert_eq!([3, 4].map(|host| flows_received(&cluster, host)), [2, 2]);
     }
 }
+
+#[test]
+fn no_flow_is_sent_twice_if_the_admitting_host_dies_before_it_answers() {
+    let mut cluster = Cluster::new(12);
+    let (id, submit) = (cluster.id(), whole(shuffle(&[1], &[2])));
+    let voters = cluster.hosts[&0].chain().voters(cluster.groups.of(id));
+    let voters = voters.unwrap().hosts.clone();
+    let outsider = (3..12).find(|it| !voters.contains(it)).unwrap();
+    let request = cluster.start(0, id, submit.clone());
+    // The promises have been synced and answered, and the votes are being synced.
+    cluster.sleep(3 * HOP + SYNC * 3 / 2);
+    assert!(cluster.take_reply(request).is_none());
+    let ticket = *cluster.disks[&2].names.keys().next().unwrap();
+    assert_eq!(flows_received(&cluster, 2), 1);
+    cluster.kill(0);
+    assert_eq!(cluster.ok(outsider, id, submit).ticket, ticket);
+    cluster.ok(outsider, id, Call::Wait);
+    assert_eq!(flows_received(&cluster, 2), 1);
+}

@@ -9,7 +9,6 @@ use crate::cluster::*;
 use crate::membership::change_list;
 use crate::moves::{admit, ask};
 use crate::proof::{TOMBSTONES, bury, complete, drop_tombstones, forgetful};
-use crate::reroutes::flows_received;
 
 #[test]
 #[should_panic(expected = "a known issue")]
@@ -110,26 +109,6 @@ fn a_group_serves_while_its_new_voter_fetches_a_large_manifest() {
         assert!(cluster.now - began < SECOND, "a known issue");
         cluster.sleep(SECOND / 100);
     }
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn no_flow_is_sent_twice_if_the_admitting_host_dies_before_it_answers() {
-    let mut cluster = Cluster::new(12);
-    let (id, submit) = (cluster.id(), whole(shuffle(&[1], &[2])));
-    let voters = cluster.hosts[&0].chain().voters(cluster.groups.of(id));
-    let voters = voters.unwrap().hosts.clone();
-    let outsider = (3..12).find(|it| !voters.contains(it)).unwrap();
-    let request = cluster.start(0, id, submit.clone());
-    // The promises have been synced and answered, and the votes are being synced.
-    cluster.sleep(3 * HOP + SYNC * 3 / 2);
-    assert!(cluster.take_reply(request).is_none());
-    let ticket = *cluster.disks[&2].names.keys().next().unwrap();
-    assert_eq!(flows_received(&cluster, 2), 1);
-    cluster.kill(0);
-    assert_eq!(cluster.ok(outsider, id, submit).ticket, ticket);
-    cluster.ok(outsider, id, Call::Wait);
-    assert_eq!(flows_received(&cluster, 2), 1, "a known issue");
 }
 
 /// Each host fetches the whole chain, so the seeds' bytes grow with the square of the fleet.

@@ -175,7 +175,14 @@ impl Members {
                 self.ask_again(cx, brief.id);
                 let since_ms = cx.start_ageing();
                 cx.store_since(Key::Member(ticket), &brief.id, since_ms);
-                self.enrol(cx, brief.id, ticket).since_ms = since_ms;
+                let is_repeat = !brief.again
+                    && brief.role.is_none()
+                    && self
+                        .of(brief.id)
+                        .any(|it| it.room.offered > 0 && it.ticket != ticket);
+                let member = self.enrol(cx, brief.id, ticket);
+                member.since_ms = since_ms;
+                member.room.yields_until = is_repeat.then(|| cx.now() + cx.link().patience());
             }
         }
         self.all.supplies.stop_from(cx, net, ticket);

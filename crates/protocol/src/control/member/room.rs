@@ -43,6 +43,9 @@ pub struct Room {
     pub restored: Option<Box<Charge>>,
     /// It has room that may not fit its tenant's quota, and gets no credit until that is known.
     pub in_doubt: bool,
+    /// It is a draft of an ID that has bytes here under another ticket, and gets no credit until then. If the other
+    /// is the admitted one, its keepers have ended this one by then, and no byte has come twice.
+    pub yields_until: Option<Nanos>,
 }
 
 impl Room {

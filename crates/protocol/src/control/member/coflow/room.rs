@@ -197,10 +197,12 @@ impl Member {
         if self.room.in_doubt {
             self.settle_doubt(cx, all);
         }
-        if self.room.in_doubt && !self.is_doomed() {
+        self.room.yields_until.take_if(|at| *at <= cx.now());
+        let is_held = self.room.in_doubt || self.room.yields_until.is_some();
+        if is_held && !self.is_doomed() {
             (self.room.waiting_since, self.room.retry_at) = (cx.now(), Some(cx.now() + RETRY));
         }
-        let allowance = match all.ledger.writable() == 0 || self.room.in_doubt {
+        let allowance = match all.ledger.writable() == 0 || is_held {
             true => 0,
             // No batch may take another's reserved room, so each flow asks as it is offered.
             false if self.is_independent_and_open() => (offered - uncovered)
