@@ -1,12 +1,8 @@
 #!/usr/bin/env python3
-"""A read of partitions with `anywhere` stops with no error, on a host that lacks room for all its flows at once.
+"""docs/copies.md: a read with `anywhere` works on a host that lacks room for all its flows at once.
 
-Promise (copies.md): "The flows pass through the reading host's disk [...]. If they do not all fit, those that have been
-read make way. [...] With too little for one flow, it gives `unavailable` after 10 s."
-
-Steps: a complete shuffle has 100 senders, 5 receivers and flows of 300 kB. Host 5 has room for about 65 of the 500.
-One client reads all five partitions there. There is no fault. It is a race, so the script makes several reads, one at a time.
-Expected: every frame, within seconds. Came: the read never ends, and keeps the host's room.
+A complete shuffle has 100 senders, 5 receivers and flows of 300 kB. Host 5 has room for about 65 of the 500, and reads all five
+partitions several times. Each read must end, and few flows may be fetched only to make way again.
 With --control the same flows are read whole, through `POST .../read`.
 """
 
@@ -60,4 +56,8 @@ with Site(6) as c:
         began, outcome = time.time(), read()
         if outcome != "ok":
             break
-finish(outcome == "ok", f"read {number} gave {outcome} in {time.time() - began:.0f} s")
+    fetched = c.info(5)["counters"]["bytes_received"] / (number * 5 * SENDERS * SIZE)
+finish(
+    outcome == "ok" and fetched < 1.4,
+    f"read {number} gave {outcome} in {time.time() - began:.0f} s, and each byte came {fetched:.2f} times",
+)

@@ -59,8 +59,8 @@ impl Members {
                     .filter(|it| !loan.spent.contains(it)),
             );
         }
-        flows.retain(|flow| member.incoming.get(flow) == Some(&None));
-        loan.keep_nearest(&mut flows);
+        let is_early = loan.too_early(&flows);
+        flows.retain(|&flow| member.incoming.get(&flow) == Some(&None) && !is_early(flow));
         flows.sort_unstable();
         flows.dedup();
         Some(Run::cover(flows))

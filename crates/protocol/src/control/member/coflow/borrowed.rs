@@ -17,8 +17,8 @@ use crate::{FlowId, Run};
 
 /// How many bytes a loan leaves for each that it holds.
 const LEFT_FOR_EACH: u64 = 3;
-/// However large its flows, a short loan asks for so many at once.
-const FEWEST_ASKED: usize = 16;
+/// However large its flows, a short loan considers so many at once.
+const LEAST_REACH: u64 = 16;
 
 #[derive(Default)]
 pub struct Borrowed {
@@ -32,7 +32,7 @@ pub struct Borrowed {
     /// From then on the place of each.
     places: FxHashMap<FlowId, u64>,
     /// About how many flows it has room for.
-    reach: usize,
+    reach: u64,
     /// The flows that the read has had, and those of them that may still be on the disk.
     pub spent: BTreeSet<FlowId>,
     kept: Vec<FlowId>,
@@ -53,12 +53,12 @@ impl Borrowed {
         self.kept.extend(flows);
     }
 
-    /// Leaves out what an ordered read is far from having room for. Those flows' offers would delay the next one's.
-    pub fn keep_nearest(&self, flows: &mut Vec<FlowId>) {
-        if !self.places.is_empty() && !self.is_for_sources {
-            flows.sort_by_cached_key(|&it| self.place_of(it));
-            flows.truncate(self.reach.max(FEWEST_ASKED));
-        }
+    /// Tells the flows that would have to make way again before their turn, given those that the read waits for.
+    pub fn too_early(&self, awaited: &[FlowId]) -> impl Fn(FlowId) -> bool + use<'_> {
+        let next = awaited.iter().filter_map(|&it| self.place_of(it)).min();
+        let end =
+            (next.filter(|_| !self.is_for_sources)).map(|it| it + self.reach.max(LEAST_REACH));
+        move |flow| end.is_some() && self.place_of(flow) >= end
     }
 
     pub fn place_of(&self, flow: FlowId) -> Option<u64> {
@@ -90,6 +90,21 @@ impl Member {
         }
     }
 
+    /// Holders go on offering all that the loan asked for before it was short, a few flows at a time.
+    pub(super) fn decline_early_offers(&mut self, cx: &Context, all: &Resources, net: &mut Port) {
+        let is_asked = !self.room.waiting.is_empty();
+        let Some(loan) = self.loan.as_ref().filter(|it| it.is_short && is_asked) else {
+            return;
+        };
+        let is_early = loan.too_early(&all.readers.flows(self.ticket));
+        let waiting = self.room.waiting.keys().copied();
+        let early = waiting.filter(move |&it| is_early(it));
+        for flow in Vec::from_iter(early.filter(|it| self.incoming.get(it) == Some(&None))) {
+            self.room.waiting.edit(|all| all.remove(&flow));
+            self.give_up_on(cx, net, flow);
+        }
+    }
+
     /// Frees what a loan can do without. Returns whether more room will come of that, or of its read.
     pub(super) fn thin_loan(&mut self, cx: &mut Context, all: &Resources, net: &mut Port) -> bool {
         let Some(loan) = &mut self.loan else {
@@ -102,7 +117,7 @@ impl Member {
                 .ledger
                 .unpromised()
                 .saturating_add(self.room.charge.allowed);
-            loan.reach = (room / (LEFT_FOR_EACH + 1) / usual.max(1)) as usize;
+            loan.reach = room / (LEFT_FOR_EACH + 1) / usual.max(1);
         }
         for (flow, place) in loan.order.drain(..).flat_map(Run::flows).zip(0..) {
             loan.places.entry(flow).or_insert(place);

@@ -116,6 +116,7 @@ impl Member {
             return net.allow(self.ticket, 0);
         }
         self.note_offers(net);
+        self.decline_early_offers(cx, all, net);
         let (flows, offered) = net.offered(self.ticket);
         let doomed = self.is_doomed();
         if self.is_complete() {
