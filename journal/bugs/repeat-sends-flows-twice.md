@@ -4,8 +4,8 @@
 
 **Cause.** We first blamed the lost ticket of [a draft](../duelling-drafts.md), but the admitted ticket survives. The client's repeat goes to a host that knows nothing of the ID, so that shares out a new draft while it asks the keepers. Its flows move under the new ticket until the keepers' answer ends it.
 
-**Fix.** A receiver that has flows of the ID under another ticket gives a new draft no credit for a second.
+**Fix.** A receiver that has flows of the ID under another ticket gives a new draft no credit for 100 ms.
 
-**Cost.** The repeat of a submission that was never admitted, and whose flows are still there, starts a second later. Flows can still move twice if the keepers take longer than that, or if they are small enough to travel with their offers.
+**Cost.** The repeat of a submission that was never admitted, and whose flows are still there, starts that much later. Both 1 s and 250 ms made a reroute too slow for its test. Flows can still move twice if the keepers take longer than that, or if they are small enough to travel with their offers.
 
 **Test.** `no_flow_is_sent_twice_if_the_admitting_host_dies_before_it_answers`, in `control/drafts.rs`.

@@ -182,7 +182,7 @@ impl Members {
                         .any(|it| it.room.offered > 0 && it.ticket != ticket);
                 let member = self.enrol(cx, brief.id, ticket);
                 member.since_ms = since_ms;
-                member.room.yields_until = is_repeat.then(|| cx.now() + cx.link().patience());
+                member.room.yields_until = is_repeat.then(|| cx.now() + cx.link().patience() / 10);
             }
         }
         self.all.supplies.stop_from(cx, net, ticket);

@@ -1,6 +1,6 @@
 //! What one coflow holds of this host's room, and what it would need with more parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::ledger::{Charge, Demand};
 use super::reserves::{Reserves, Sums};
@@ -26,6 +26,8 @@ pub struct Room {
     pub offered: u64,
     /// The lengths of all the flows that wait for room after the verdict.
     pub waiting: Sparse<BTreeMap<FlowId, u64>>,
+    /// The flows that count in `offered`, if it is a loan.
+    pub lent: Sparse<BTreeSet<FlowId>>,
     /// It has had room for bytes that were not declared.
     pub overran: bool,
     /// It is a copy that has had all its flows.

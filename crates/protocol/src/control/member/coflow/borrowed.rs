@@ -105,6 +105,21 @@ impl Member {
         }
     }
 
+    /// No waiting flow fits. Gives up on those that have room and no reader, since they may never be asked for again.
+    /// Returns whether a reader waits for any that has room.
+    pub(super) fn keep_awaited(&mut self, cx: &Context, all: &Resources, net: &mut Port) -> bool {
+        let offered = self.room.lent.iter().copied();
+        let (awaited, others): (Vec<_>, Vec<_>) = offered
+            .filter(|it| {
+                self.incoming.get(it) == Some(&None) && !self.room.waiting.contains_key(it)
+            })
+            .partition(|&it| all.readers.wait_for(self.key_of(it)));
+        for flow in others {
+            self.give_up_on(cx, net, flow);
+        }
+        !awaited.is_empty()
+    }
+
     /// Frees what a loan can do without. Returns whether more room will come of that, or of its read.
     pub(super) fn thin_loan(&mut self, cx: &mut Context, all: &Resources, net: &mut Port) -> bool {
         let Some(loan) = &mut self.loan else {

@@ -56,6 +56,10 @@ impl Member {
         let flow = key.with_copy(0).flow;
         match sender {
             Some(sender) if sender == cx.host() => {
+                // A loan can borrow from its own host.
+                if all.supplies.on_unwanted(cx, self.key_of(flow)) {
+                    net.cancel(self.key_of(flow));
+                }
                 self.sources.decline(cx, (net, &mut all.tokens), flow)
             }
             Some(sender) => {

@@ -83,6 +83,12 @@ impl Member {
             if let Some(batches) = &mut self.batches {
                 batches.note_offer(offered);
             }
+            if self.is_loan() {
+                self.room.lent.edit(|all| match offered.bytes >= 0 {
+                    true => all.insert(offered.flow),
+                    false => all.remove(&offered.flow),
+                });
+            }
             if self.is_complete() {
                 (self.room.waiting).edit(|all| match u64::try_from(offered.bytes) {
                     Ok(length) => all.insert(offered.flow, length),
@@ -242,9 +248,7 @@ impl Member {
             (taken, fitting) = (taken + length, fitting + 1);
         }
         // A loan's flows that have their room get no credit either while any waits.
-        let holds_up_others =
-            self.is_loan() && !net.reopens() && self.room.charge.allowed > self.room.saved;
-        if fitting == 0 && (order.is_empty() || !holds_up_others) {
+        if fitting == 0 && (order.is_empty() || net.reopens() || !self.keep_awaited(cx, all, net)) {
             return false;
         }
         for &(_, _, flow) in &order[fitting..] {
