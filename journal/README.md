@@ -106,6 +106,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [copies-are-members.md](copies-are-members.md) | One mechanism for second copies, repairs, moves and remote reads |
 | | [wholeness.md](wholeness.md) | When a holder is whole |
 | | [one-version-after-failure.md](one-version-after-failure.md) | One version of each flow after a failure |
+| | [one-deadline-for-reads.md](one-deadline-for-reads.md) | Ending every stalled read, whatever its cause |
 | | [fresh-answers.md](fresh-answers.md) | One check against answers from memory |
 | | [leaving-with-the-last-copy.md](leaving-with-the-last-copy.md) | When a host may leave, and what the soak and a test found in copies |
 | | [batches-have-fates.md](batches-have-fates.md) | Why a batch's fate is an entry in its coflow's log |

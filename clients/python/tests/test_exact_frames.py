@@ -254,6 +254,21 @@ def test_maps_may_differ_in_their_indexes_and_the_order_of_their_columns():
             )
 
 
+@pytest.mark.parametrize(
+    "first, twin", [(DAYS[0], DAYS[0].tz_convert("UTC")), (1, True)]
+)
+def test_a_level_keeps_values_of_two_types_or_refuses_them(first, twin):
+    def frame(value):
+        index = pd.MultiIndex.from_arrays([[value], ["a"]], names=["key", "site"])
+        return pd.DataFrame({"v": 0}, index)
+
+    meta = frame(first)[:0]
+    with pytest.raises(ValueError, match="level 'key' cannot tell"):
+        shuffled([frame(first), frame(twin)], meta)
+    [got] = shuffled([frame(twin), frame("x"), frame(twin)], meta)
+    assert [str(key) for key, _ in got.index] == [str(twin), "x", str(twin)]
+
+
 def test_only_the_runs_own_pickles_are_loaded():
     frame = pd.DataFrame({"to": [0], "value": objects([1])})
     pieces, _ = _frames.split(frame, frame[:0], "to", False, 1, Pickles(b"other"))

@@ -165,4 +165,22 @@ def _joined(indexes: list[list[pd.Series]], names: list[Any] | None) -> pd.Index
     for name, parts in zip(names or itertools.repeat(None), zip(*indexes)):
         values = join(name, list(parts), None)
         levels.append(pd.Index(values, values.dtype, tupleize_cols=False).rename(name))
-    return pd.MultiIndex.from_arrays(levels) if levels[1:] else levels[0]
+    if not levels[1:]:
+        return levels[0]
+    index = pd.MultiIndex.from_arrays(levels)
+    for level, codes in zip(levels, index.codes):
+        if level.dtype == object and level.inferred_type != "string":
+            _refuse_twins(level, codes)
+    return index
+
+
+def _refuse_twins(level: pd.Index, codes: Any) -> None:
+    """A MultiIndex keeps only one of the values that compare equal, such as `True` and 1."""
+    kept: dict[int, str] = {}
+    for code, value in zip(codes.tolist(), level):
+        zone = getattr(value, "tzinfo", None)
+        text = f"{value} in {zone}" if zone else str(value)
+        if code >= 0 and kept.setdefault(code, text) != text:
+            raise ValueError(
+                f"the index level {level.name!r} cannot tell {kept[code]!r} from {text!r}"
+            )
