@@ -147,6 +147,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [defaults.md](defaults.md) | Which defaults were unsafe, and why the rest stay |
 | | [testers.md](testers.md), [changed-tests.md](changed-tests.md) | The testers of 0.6.0 and their finds, and a review of the tests that its fixes changed |
 | | [changed-tests-of-0.7.0.md](changed-tests-of-0.7.0.md) | A review of the tests that changed with bound sources and the rules for lost state |
+| | [changed-tests-of-0.8.0.md](changed-tests-of-0.8.0.md) | A review of the tests that changed since 0.7.0, and replacements for seven weaker ones |
 | | [lease-permits.md](lease-permits.md) | Both ends bound a lease that deletes |
 | | [holds.md](holds.md) | Holds on a lease that outlive the daemon |
 | | [checks-at-the-edge.md](checks-at-the-edge.md) | Roots, users and checksums |

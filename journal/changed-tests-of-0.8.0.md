@@ -1,0 +1,62 @@
+# A review of the tests that changed since 0.7.0
+
+When a test fails, the system is fixed. A test that is itself wrong is replaced with one as strict. This is a model's review, by one that wrote none of the changes.
+
+It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was built or run, and no replacement has been applied or tried.
+
+## Rulings
+
+"Ordered" means a cost of what the manual promises.
+
+| What changed | Ruling |
+|---|---|
+| Expected failures that may now pass: the fault scripts, and `corrupt_map_waits_for_its_copy` | Weaker (1, 2) |
+| `checks/`: `upgrade_explains` takes `source_changed` | Weaker (3) |
+| Soak: `may_be_forgotten` | Weaker (4) |
+| `device.py`: `spread_stage` | Stricter in using both disks, but a case is lost (5) |
+| `restart_fails_preallocated_file_on_busy_xfs` | The sound file's failure is ordered, but a case is lost (6) |
+| `test_split.py`: types that are left out | Their refusal is ordered, but the filter is too wide (7) |
+| Soak: `is_handed_over`, `lacked_room_for` | Ordered, by `copies.md` and `api.md`. Each needs the error's words and its recorded cause |
+| Soak: `refuter`, `members_with`, `right_bytes`, second reads of failed coflows | Stricter. The lag that is allowed is the simulator's own 5 ms |
+| `copies.rs`, `rivals.rs`: `host_lost` for `data_lost` | Ordered. `sources.md` already gave that answer for a silent sender |
+| `binding.rs`: no unread source is sent after a restore | As strict. It wants one exact end, now the opposite one for bound sources, and the coflow answers `conflict` as before |
+| The tests of fragile sources, the clock's eras and Spark's `Digests` | Gone with their mechanisms. `link/era.rs`, `ObjectCheck` and `TallyCheck` test what replaced the last two |
+| `racks.rs`: 145 seeds for 29, and 64 for 8 | As strict. The old seeds, the limits and the quantile stay |
+| `a_slow_disk_is_a_wait_though_no_link_is_busy`: a source at 30 s, not 3 | As strict. The check stays, and at 3 s the slow answer hid the wait |
+| Store: `reuse.rs` | As strict. It names the one real flow that is now found, and still allows no forgery |
+| Store: `journals.rs` | Stricter. A second start must find the name too |
+| Store: `hangs.rs`, `damage.rs` | As strict. Each loses a race in its set-up, and keeps its assertions |
+| Store: ranked writes wait for no sync, in `way.rs` | As strict, for a changed design |
+| `stand_ins.rs`, `formers.rs`, `lost_records.rs`, `loans.rs`, `port.rs`, the walk's new steps | Stricter |
+| `verdict_drops_former_copy_for_silent_stand_in`, scripts that no longer lock memory or rest disks, removed marks of failure | Stricter |
+| `tcp_listener_is_plain`, deleted | Stricter as `tcp_listener_hides_tokens_and_flows`. `api.plain` in three scripts is ordered |
+| Ten thousand hosts, `lost_writeback.py`, `one_stuck_read_loses_whole_disk`, waits in set-ups, version numbers | As strict |
+| Replays fail no sync before a first journal | Ordered. Such a daemon refuses to start |
+| Dask's tests of values, `test_checksums.py` | Stricter. Exact values replace refusals |
+| `test_hold.py`, `test_exchange.py`, Spark's races, Java options and longer wait for events | As strict |
+| `one_daemon_dies` | As strict. The old check runs with `keep=never` |
+| `.ci/run`, `checks.rolling` | Stricter. A failed check still fails the run, and upgrades from 0.7.0 are added |
+
+## Weaker changes, and their replacements
+
+1. **`tests/faults/test_faults.py`.** Any expected failure may now pass, where only six could. A script that has stopped reaching its bug no longer fails the run.
+   Put back `strict="# Shows by chance" not in lines`, and that mark on the six scripts. Mark another only if it is seen to pass with its bug still there.
+2. **`clients/spark/harness/readers.py`, `corrupt_map_waits_for_its_copy`.** It passes whether or not the read waits.
+   Put back `require(outcome.seconds > seconds, "it is expected to wait")`. If the wait is mended, require `outcome.seconds < seconds`, and remove the known issue.
+3. **`checks/record.py`, `upgrade_explains`, and `checks/copies/history.py`.** The new excuse covers sources that 0.7.0 had bound, which must resume. So an upgrade that lost their recorded sums would pass. No run has needed it, and no forgery tests it.
+   Remove the `source_changed` entry and case. If a run needs them, excuse only a source that no answer had bound before the stop. Add a forgery to `checks/doctor.py`: this failure for a bound one.
+4. **`tools/sim/src/chaos/calls.rs`, `may_be_forgotten`.** It excuses a known issue that takes a keeper's restart and a move of its groups, and checks for neither.
+   Unless the later releases exceed `max_tombstones`, also require that a keeper has booted since the first of them, and that the list of hosts has changed since that boot.
+5. **`wrong/absent_disk_gives_data_lost.py`.** Its flows went from 256 to 128 KiB, since a longer one can fail in mid-answer. That case is now untested.
+   Also save and read `Stage(c).without_sources()`. While the disk is away, allow `ok`, `unavailable` or a broken answer, but never `data_lost` or other bytes. Once it is back, require `ok`.
+6. **`stopping/restart_fails_preallocated_file_on_busy_xfs.py`.** Its two files moved to two disks.
+   Run it with both on one disk too. The lost file must give `source_missing`, and the sound one that or `ok`.
+7. **`clients/python/tests/test_split.py`, `tables`.** The product's own `is_exact` chooses the cases, so a type that it wrongly refused would drop out unseen.
+   For each table that is left out, assert `"extension" in shape`. No other drawn shape may be refused.
+
+## Not checked
+
+- Unit tests inside `src`, beyond a search for removed assertions and tests. Two assertions left the product itself: "a sheaf is offered once" and "each call has a place of its own".
+- The golden files, and whether new tests fail on 0.7.0. The successors of deleted tests were judged mostly by their names.
+- Spark's `application.py`, `install.py`, `jobs.py`, `row_jobs.py`, `study.py`, `versions.py`, `width.py` and `RddJobs.java`.
+- The benchmark's stages now allow unbound sources. That is no test, but its figures cannot be compared with earlier ones.
