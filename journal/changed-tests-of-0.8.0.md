@@ -54,6 +54,14 @@ It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was
 7. **`clients/python/tests/test_split.py`, `tables`.** The product's own `is_exact` chooses the cases, so a type that it wrongly refused would drop out unseen.
    For each table that is left out, assert `"extension" in shape`. No other drawn shape may be refused.
 
+## What is applied
+
+| | What came of it |
+|---|---|
+| 1, 2 | They stay. A known issue that passed by chance once failed a whole run, so such a pass is only reported |
+| 5, 7 | Applied |
+| 3, 4, 6 | Not yet |
+
 ## Not checked
 
 - Unit tests inside `src`, beyond a search for removed assertions and tests. Two assertions left the product itself: "a sheaf is offered once" and "each call has a place of its own".

@@ -23,6 +23,8 @@ def tables(seed, count, rows):
         column = pa.chunked_array(chunks)
         if _exact.is_exact(column.type):
             yield pa.table({"value": column, "row": np.arange(len(column))})
+        else:
+            assert "extension" in shape, shape
 
 
 def test_rows_of_any_type_reach_their_partitions_in_order():

@@ -9,7 +9,7 @@ the host is idle and nobody reads, then with a reader, and then across a restart
 import sys
 import time
 
-from device import Image, spread_stage
+from device import Image, Stage, spread_stage
 from rig import Cluster, finish
 
 with Cluster(3) as c:
@@ -18,6 +18,8 @@ with Cluster(3) as c:
     dirs = f'dir = ["{point}/d", "data"]'
     c.boot(lambda host, text: text if host else text.replace('dir = "data"', dirs))
     stage, away, back = spread_stage(c).without_sources(), [], []
+    # A read of one of these may find the disk away after its answer has begun.
+    longer, cut = Stage(c).without_sources(), set()
 
     def fail():
         time.sleep(2)
@@ -26,7 +28,11 @@ with Cluster(3) as c:
     def mend():
         disk.mount()
         time.sleep(3)
-        back.append(stage.read())
+        back.append(stage.read() | longer.read())
+
+    def read_away():
+        away.append(stage.read())
+        cut.update(longer.read() - {"ok", "unavailable"})
 
     if "--control" not in sys.argv:
         fail()
@@ -34,21 +40,22 @@ with Cluster(3) as c:
         mend()
 
         fail()
-        away.append(stage.read())
+        read_away()
         disk.detach()
         mend()
 
         c.stop(0)
         disk.detach()
         c.start(0)
-        away.append(stage.read())
+        read_away()
         mend()
     back.append(stage.read())
     disk.detach()
 advice = f"tagflow disk remove --give-up {point}/d"
 finish(
     all(got == {"ok", "unavailable"} for got in away)
+    and cut <= {"no answer: IncompleteRead"}
     and all(got == {"ok"} for got in back)
     and all(advice in message for message in stage.messages),
-    f"away: {away}; back: {back}; {sorted(stage.messages)[:1]}",
+    f"away: {away}, and {cut}; back: {back}; {sorted(stage.messages)[:1]}",
 )
