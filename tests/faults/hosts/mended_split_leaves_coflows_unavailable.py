@@ -1,0 +1,67 @@
+#!/usr/bin/env python3
+# Expected to fail
+"""After the split of paused_heir_splits_survivors.py, the remedy that the warning names leaves complete coflows unavailable.
+
+The refused host is stopped, loses its journal files and starts. The cluster then never settles, and gives no warning.
+Expected: old coflows answer within 45 s. With --control there is no pause and no split, and the journal is deleted too.
+"""
+
+import glob
+import os
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import addressed
+from pool import limits, until
+from rig import finish
+from rigs import operating
+
+CONTROL = "--control" in sys.argv
+
+
+class Site(addressed.Site, operating.Site):
+    pass
+
+
+with Site(9) as c:
+    c.found(limits(call_timeout_ms=3000))
+    c.token()
+    assert c.settled()
+    dead = c.membership(0)["root"]
+    a, b, third = [it for it in range(9) if it not in dead]
+    urls = [c.save(a, b, 1000, issued=True)[0] for _ in range(20)]
+    time.sleep(1.5)
+    for host in dead:
+        c.kill(host)
+    for host in a, b, third:
+        c.restore("accept", host)
+    c.pause(third)
+    declare = lambda host: c.run(host, "hosts", "destroyed", *dead, seconds=15)[0]
+    with ThreadPoolExecutor(40) as pool:
+        first = pool.submit(declare, a)
+        time.sleep(0.3)
+        CONTROL or c.pause(a)
+        c.wake(third)
+        second = pool.submit(declare, b)
+        time.sleep(5)
+        c.wake(a)
+        statuses = [first.result(), second.result()]
+        c.settled(seconds=5)
+        c.stop(a)
+        for path in glob.glob(c.home(a) + "/data/segment-journal-*"):
+            os.unlink(path)
+        c.start(a)
+        is_whole = c.settled(seconds=25)
+        ask = lambda: list(pool.map(lambda it: c.call(b, "GET", it)[1], urls))
+        stuck = lambda: [
+            it["message"] for it in ask() if it.get("code") == "unavailable"
+        ]
+        until(lambda: not stuck(), 45)
+        left = stuck()
+    warnings = [c.info(it)["warnings"] for it in c.daemons]
+finish(
+    is_whole and not left,
+    f"settled: {is_whole}; warnings {warnings}; {len(left)} of 20 unavailable: {Counter(left).most_common(2)}",
+)
