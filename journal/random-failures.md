@@ -63,10 +63,11 @@ That test and `random_loss_does_not_shut_a_racks_link` now spread their seeds ov
 
 The fabric bound a socket for each of the 1,024 hosts that might join. The default is now what the hard limit leaves, and a larger `--room` is refused by name.
 
-## Three chance failures before 0.8.0
+## Chance failures before 0.8.0
 
 | Test | Cause | Fix |
 |---|---|---|
 | `restarted_hosts_probe_dead_ones_for_ever` gave 11, in four runs of four | Companions greeted dead hosts in rounds whose pause only doubled. Without companions it gave 9.8, about half of which is the chain's beats among live hosts | Four quick rounds, and then one in five minutes. Ten runs gave 9.56 to 9.65, against a bound of 10 |
 | `a_copy_on_a_disk_that_is_offline_is_to_be_fetched_again` | A failed read has its disk inspected and taken out of use on another thread, which raced with the test's second read | A store for each of the two errors |
 | `absent_disk_gives_data_lost`, in about one run of twenty | A disk that seemed slow got no flow. Or a flow lay on both disks, and its answer was rightly cut short | The script checks the spread, and allows a cut only for flows that take two loads |
+| `checks.copies` called a read's `draining` a broken promise, once | A client had rerouted a saved batch to a draining host, and read it there. The manual says that such a batch is `lost`, and is read with `anywhere` | The checker allows that answer only at that stand-in, for a plain read of a batch that was reported `lost`, during that host's move |

@@ -90,7 +90,15 @@ def complete_is_whole(history: History) -> Findings:
 
 
 def is_its_hosts_doing(history: History, read: Call) -> bool:
-    """Whether the reading host has moved the flow away, or was itself out of its holders' reach."""
+    """Whether the reading host has moved the flow away, refused a reroute of it, or was itself out of its holders' reach."""
+    if read.code == "draining" and read.op == "read" and not read.query:
+        flow = read.batch, read.request["index"]
+        return (
+            "lost" in history.paths.get(read.batch, [])
+            and read.answer.get("host") == read.host != history.flows[flow]["to"]
+            and read.host in history.hosts(flow, "receivers")
+            and history.explains(read.answer, [flow], history.calls[0].start, read.end)
+        )
     if read.code == "wrong_host" and read.op == "read" and not read.query:
         faults = history.faults(history.calls[0].start, read.end)
         has_moved = any(it.how in MOVES and read.host in it.hosts for it in faults)
