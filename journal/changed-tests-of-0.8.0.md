@@ -50,7 +50,7 @@ It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was
 5. **`wrong/absent_disk_gives_data_lost.py`.** Its flows went from 256 to 128 KiB, since a longer one can fail in mid-answer. That case is now untested.
    Also save and read `Stage(c).without_sources()`. While the disk is away, allow `ok`, `unavailable` or a broken answer, but never `data_lost` or other bytes. Once it is back, require `ok`.
 6. **`stopping/restart_fails_preallocated_file_on_busy_xfs.py`.** Its two files moved to two disks.
-   Run it with both on one disk too. The lost file must give `source_missing`, and the sound one that or `ok`.
+   Run it with both on one disk too. The lost file must give `source_missing`, and the sound one that or `ok`. This has since been applied.
 7. **`clients/python/tests/test_split.py`, `tables`.** The product's own `is_exact` chooses the cases, so a type that it wrongly refused would drop out unseen.
    For each table that is left out, assert `"extension" in shape`. No other drawn shape may be refused.
 
