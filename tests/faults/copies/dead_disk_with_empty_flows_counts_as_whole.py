@@ -59,5 +59,9 @@ with Site(7) as c:
     Image(c.home(2) + "/new.image", c.home(2) + "/a", 512)
     c.start(2)
     c.settled(seconds=10)
-    reads = {read(c, 4, url, it, [PART] * 3, anywhere=True, timeout=20) for it in range(3)}
-finish(reads == {"ok"}, f"the holders were {states}, with no `at_risk`. Reads give {reads}")
+    reads = {
+        read(c, 4, url, it, [PART] * 3, anywhere=True, timeout=20) for it in range(3)
+    }
+finish(
+    reads == {"ok"}, f"the holders were {states}, with no `at_risk`. Reads give {reads}"
+)
