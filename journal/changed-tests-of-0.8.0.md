@@ -59,8 +59,10 @@ It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was
 | | What came of it |
 |---|---|
 | 1, 2 | They stay. A known issue that passed by chance once failed a whole run, so such a pass is only reported |
-| 5, 7 | Applied |
-| 3, 4, 6 | Not yet |
+| 5, 6, 7 | Applied |
+| 3, 4 | Not yet |
+
+A second model read two later changes: the fifth's replacement, and the [excuse for a draining stand-in](random-failures.md#chance-failures-before-080). It narrowed both, and that is applied.
 
 ## Not checked
 
