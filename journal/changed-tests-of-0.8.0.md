@@ -66,6 +66,7 @@ A second model read two later changes: the fifth's replacement, and the [excuse 
 
 ## Not checked
 
+- Later changes: `..._stays_until_it_is_copied` in `walk/versions.rs`, and the scripts on slow proofs, which dropped their finders' limits of 3 and 8 s.
 - Unit tests inside `src`, beyond a search for removed assertions and tests. Two assertions left the product itself: "a sheaf is offered once" and "each call has a place of its own".
 - The golden files, and whether new tests fail on 0.7.0. The successors of deleted tests were judged mostly by their names.
 - Spark's `application.py`, `install.py`, `jobs.py`, `row_jobs.py`, `study.py`, `versions.py`, `width.py` and `RddJobs.java`.
