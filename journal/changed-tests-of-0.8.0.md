@@ -50,7 +50,7 @@ It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was
 5. **`wrong/absent_disk_gives_data_lost.py`.** Its flows went from 256 to 128 KiB, since a longer one can fail in mid-answer. That case is now untested.
    Also save and read `Stage(c).without_sources()`. While the disk is away, allow `ok`, `unavailable` or a broken answer, but never `data_lost` or other bytes. Once it is back, require `ok`.
 6. **`stopping/restart_fails_preallocated_file_on_busy_xfs.py`.** Its two files moved to two disks.
-   Run it with both on one disk too. The lost file must give `source_missing`, and the sound one that or `ok`.
+   Run it with both on one disk too. The lost file must give `source_missing`, and the sound one that or `ok`. This has since been applied.
 7. **`clients/python/tests/test_split.py`, `tables`.** The product's own `is_exact` chooses the cases, so a type that it wrongly refused would drop out unseen.
    For each table that is left out, assert `"extension" in shape`. No other drawn shape may be refused.
 
@@ -59,11 +59,14 @@ It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was
 | | What came of it |
 |---|---|
 | 1, 2 | They stay. A known issue that passed by chance once failed a whole run, so such a pass is only reported |
-| 5, 7 | Applied |
-| 3, 4, 6 | Not yet |
+| 5, 6, 7 | Applied |
+| 3, 4 | Not yet |
+
+A second model read two later changes: the fifth's replacement, and the [excuse for a draining stand-in](random-failures.md#chance-failures-before-080). It narrowed both, and that is applied.
 
 ## Not checked
 
+- Later changes: `..._stays_until_it_is_copied` in `walk/versions.rs`, and the scripts on slow proofs, which dropped their finders' limits of 3 and 8 s.
 - Unit tests inside `src`, beyond a search for removed assertions and tests. Two assertions left the product itself: "a sheaf is offered once" and "each call has a place of its own".
 - The golden files, and whether new tests fail on 0.7.0. The successors of deleted tests were judged mostly by their names.
 - Spark's `application.py`, `install.py`, `jobs.py`, `row_jobs.py`, `study.py`, `versions.py`, `width.py` and `RddJobs.java`.

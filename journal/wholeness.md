@@ -5,7 +5,7 @@ The obvious fix for each missed the others. All came from one habit: whole was t
 
 ## The rule
 
-**A holder is shown as whole only if its flows make the lot's sum, by a report that follows a probe which was asked for after the call came.** A probe reads one extent from each device that has some of the lot, and looks that each of its files is there and long enough.
+**A holder is shown as whole only if its flows make the lot's sum, by a report that follows a probe which was asked for after the call came.** A probe reads one extent from each device that has some of the lot, and looks that each of its files is there and long enough. If the lot has no bytes, it reads a block of some disk's journal.
 
 | Who goes by it | How |
 |---|---|

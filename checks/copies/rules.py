@@ -93,8 +93,13 @@ def is_its_hosts_doing(history: History, read: Call) -> bool:
     """Whether the reading host has moved the flow away, refused a reroute of it, or was itself out of its holders' reach."""
     if read.code == "draining" and read.op == "read" and not read.query:
         flow = read.batch, read.request["index"]
+        losses = (
+            (it["batch"], it["cause"]["code"], it["cause"].get("host"))
+            for it in history.events
+            if it["state"] == "lost"
+        )
         return (
-            "lost" in history.paths.get(read.batch, [])
+            (read.batch, "draining", read.host) in losses
             and read.answer.get("host") == read.host != history.flows[flow]["to"]
             and read.host in history.hosts(flow, "receivers")
             and history.explains(read.answer, [flow], history.calls[0].start, read.end)

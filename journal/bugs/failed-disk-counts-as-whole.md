@@ -10,4 +10,6 @@
 
 The same mistake let a sender leave on a read-back from before its voucher's disk died, which we found by reading.
 
-**Tests.** `holder_with_failed_disk_counts_as_whole.py`, `hung_disk_keeps_saved_flows_unrepaired.py`, `tests/control/wholeness.rs`, and the walk's steps `Die` and `Trust`.
+A second tester then lost a lot whose flows were all empty. With no extent to read, the probe only listed a directory, which the cache answered. It now reads the first block of a journal from the device, since that is where empty flows are.
+
+**Tests.** `dead_disk_with_empty_flows_counts_as_whole.py`, `holder_with_failed_disk_counts_as_whole.py`, `hung_disk_keeps_saved_flows_unrepaired.py`, `tests/control/wholeness.rs`, and the walk's steps `Die` and `Trust`.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail
-"""After the split of paused_heir_splits_survivors.py, the remedy that the warning names leaves complete coflows unavailable.
+"""Survivors that are paused in turns each take a destroyed root. The remedy that the warning names leaves coflows unavailable.
 
 The refused host is stopped, loses its journal files and starts. The cluster then never settles, and gives no warning.
 Expected: old coflows answer within 45 s. With --control there is no pause and no split, and the journal is deleted too.
@@ -37,17 +37,15 @@ with Site(9) as c:
         c.kill(host)
     for host in a, b, third:
         c.restore("accept", host)
-    c.pause(third)
-    declare = lambda host: c.run(host, "hosts", "destroyed", *dead, seconds=15)[0]
+    declare = lambda host: c.run(host, "hosts", "destroyed", *dead, seconds=15)
+    for awake, asleep in ([a], [b, third]), ([b, third], [a]):
+        for host in [] if CONTROL else asleep:
+            c.pause(host)
+        for host in awake:
+            c.wake(host)
+        declare(awake[0])
+    c.wake(a)
     with ThreadPoolExecutor(40) as pool:
-        first = pool.submit(declare, a)
-        time.sleep(0.3)
-        CONTROL or c.pause(a)
-        c.wake(third)
-        second = pool.submit(declare, b)
-        time.sleep(5)
-        c.wake(a)
-        statuses = [first.result(), second.result()]
         c.settled(seconds=5)
         c.stop(a)
         for path in glob.glob(c.home(a) + "/data/segment-journal-*"):

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A survivor that is paused during `hosts destroyed` takes the root on stale answers, and splits the survivors.
 
 All six voters of the root die, in a cluster of nine. The true command runs on survivor A, while a third survivor stalls

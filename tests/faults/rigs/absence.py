@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 from addressed import heal
 from machines import cut
@@ -75,12 +76,33 @@ def away(c, fault, host=SENDER):
         c.start(host)
 
 
+def signal_sentinel(c, number):
+    """The sender's."""
+    words = f"sentinel\0--socket\0{c.home(SENDER)}/".encode()
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if words in (process / "cmdline").read_bytes():
+                os.kill(int(process.name), number)
+                return
+    raise AssertionError("the sender has no sentinel")
+
+
 @contextlib.contextmanager
 def sender_cut_from(hosts):
     """For a `Site`."""
     cut([SENDER], hosts)
     yield
     heal()
+
+
+def end_after_pause(c, path, data):
+    """Boots the cluster, and submits the file while its sender is paused."""
+    c.boot()
+    time.sleep(1.5)
+    with away(c, "paused"):
+        call = Call(c, one_flow(path))
+        time.sleep(AWAY_S)
+    return call.end(data)
 
 
 def await_answer(c, call):

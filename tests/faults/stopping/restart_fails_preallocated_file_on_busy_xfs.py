@@ -2,7 +2,8 @@
 """docs/sources.md: a failed writeback fails only the sources of its own disk.
 
 A sender is down while calls name two preallocated files on two XFS disks, which another program reads. The writeback of one then
-fails, and its pages are evicted. That one must fail, and the other complete. It needs root, FUSE and a loop device.
+fails, and its pages are evicted. That one must fail, and the other complete. A third, beside the lost one, may do either.
+It needs root, FUSE and a loop device.
 """
 
 import os
@@ -32,6 +33,7 @@ with Cluster(4) as c:
         keep_reading(c.file(name + "/other", DATA))
     with away(c, "stopped"):
         paths = {it: produce(f"{c.root}/{it}/part") for it in disks}
+        paths["beside"] = produce(c.root + "/lost/beside")
         calls = {name: Call(c, one_flow(path)) for name, path in paths.items()}
         time.sleep(AWAY_S)
         lose_writeback(disks["lost"], paths["lost"])
@@ -40,4 +42,6 @@ with Cluster(4) as c:
     subprocess.run(
         ["umount", "--lazy", *(it.point for it in disks.values())], check=True
     )
-finish(ends == {"sound": "ok", "lost": "source_missing"}, f"the files end {ends}")
+wanted = {"sound": "ok", "lost": "source_missing"}
+allowed = [wanted | {"beside": it} for it in wanted.values()]
+finish(ends in allowed, f"the files end {ends}")

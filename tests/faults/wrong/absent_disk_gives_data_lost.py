@@ -56,6 +56,6 @@ finish(
     all(got == {"ok", "unavailable"} for got in away)
     and cut <= {"no answer: IncompleteRead"}
     and all(got == {"ok"} for got in back)
-    and all(advice in message for message in stage.messages),
+    and all(advice in message for message in stage.messages | longer.messages - {""}),
     f"away: {away}, and {cut}; back: {back}; {sorted(stage.messages)[:1]}",
 )

@@ -5,6 +5,7 @@
 //! That is the file's own, or until that one was opened, the [sentinel]'s on the same mount. `journal/lost-pages.md`
 //! has the reasons.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use super::pace::{Pace, give_way};
 use super::pinned::{Identity, Pinned};
 use super::roots::io_fault;
 use super::sentinel::{self, Finding};
+use super::visits::Visit;
 use super::writeback::Writeback;
 use super::{Fault, Opened, footing, mounts, unusable};
 use crate::clock;
@@ -63,17 +65,25 @@ impl Inquest<'_> {
         let deadline = excused_until.max(absent_at.map(|at| at + SECOND as i64));
         let (mut doubted_until, mut late) = (None, Vec::new());
         for pinned in at_risk.iter().chain(in_memory) {
-            let visit = pace.visit(pinned, || ()).await?;
-            let watched_since = (self.watched_since(pinned, deadline)).inspect_err(|fault| {
-                // The sentinel dates a failure by the sync that hears of it, so let that be now.
-                if matches!(fault, Fault::Unusable(_)) {
-                    let _ = sentinel::ask(pinned, clock::now() as i64, clock::now());
+            let watch = match self.watch(pinned, deadline, pace).await? {
+                Ok(watch) => watch,
+                Err(fault) => {
+                    // The sentinel dates a failure by the sync that hears of it, so let that be now.
+                    if matches!(fault, Fault::Unusable(_)) {
+                        let now = clock::now();
+                        let _ = sentinel::ask(pinned, now as i64, now, pace).await;
+                    }
+                    return Err(fault);
                 }
-            })?;
-            let since = absent_at.unwrap_or(watched_since as i64 - SECOND as i64);
-            let uncovered_at = mounts::uncovered_at(Path::new(&*pinned.path), since);
+            };
+            let ((watched_since, visit), path) = (watch, Path::new(&*pinned.path));
+            let moved_at = match absent_at {
+                // A miss dates no file that has come with a mount since.
+                Some(at) => mounts::changed_at(path, at),
+                None => mounts::unmounted_at(path, watched_since as i64 - SECOND as i64),
+            };
             // That must precede the call, and not only the end of its first second.
-            let until = watched_since.max(uncovered_at.map_or(0, |at| at + SECOND)) as i64;
+            let until = watched_since.max(moved_at.map_or(0, |at| at + SECOND)) as i64;
             match deadline {
                 None => doubted_until = doubted_until.max(Some(until)),
                 Some(deadline) if until > deadline => late.push((pinned, deadline, watched_since)),
@@ -87,26 +97,54 @@ impl Inquest<'_> {
             give_way(false).await;
         }
         for (pinned, deadline, watched_since) in late {
-            let visit = pace.visit(pinned, || ()).await?;
-            check_with_sentinel(pinned, deadline, watched_since)?;
-            drop(visit);
+            let answer = sentinel::ask(pinned, deadline, watched_since, pace).await?;
+            check_answer(pinned, answer)?;
             pace.pause_if_due().await;
         }
         Ok(doubted_until)
     }
 
-    /// Since when a descriptor of this file would have heard of any loss in what has been read of it.
-    fn watched_since(&self, pinned: &Pinned, deadline: Option<i64>) -> Result<Nanos, Fault> {
+    /// Looks for a loss, and gives [`Self::watched_since`]. The outer fault is that of a disk that hangs.
+    async fn watch(
+        &self,
+        pinned: &Pinned,
+        deadline: Option<i64>,
+        pace: &Pace,
+    ) -> Result<Result<(Nanos, Visit), Fault>, Fault> {
+        let mut visit = pace.visit(pinned, || ()).await?;
         let now = clock::now();
-        pinned.check_traces(&self.opened.roots)?;
-        // Holes are all that many failures leave. They are worth a sync, even where no proof is needed.
-        if let Some(absent_at) = self.tries.absent_at
-            && pinned.has_holes(&self.opened.roots)?
-            && let Ok(Finding::Failed) = sentinel::ask(pinned, absent_at as i64, now)
-        {
-            let cause = "it has holes, and a write to its disk has failed; write it again";
-            return Err(pinned.unwritten(std::io::Error::other(cause)));
+        match self.check_traces(pinned) {
+            Err(fault) => return Ok(Err(fault)),
+            Ok(None) => {}
+            Ok(Some(from)) => {
+                drop(visit);
+                if let Ok(Finding::Failed) = sentinel::ask(pinned, from as i64, now, pace).await? {
+                    let cause = "it has holes, and a write to its disk has failed; write it again";
+                    return Ok(Err(pinned.unwritten(io::Error::other(cause))));
+                }
+                visit = pace.visit(pinned, || ()).await?;
+            }
         }
+        Ok((self.watched_since(pinned, deadline, now)).map(|since| (since, visit)))
+    }
+
+    /// Holes are all that many failures leave. They are worth a sync, even where no proof is needed, so for a late
+    /// source that has any, this gives the time since which no write may have failed.
+    fn check_traces(&self, pinned: &Pinned) -> Result<Option<Nanos>, Fault> {
+        pinned.check_traces(&self.opened.roots)?;
+        match self.tries.absent_at {
+            Some(at) if pinned.has_holes(&self.opened.roots)? => Ok(Some(at)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Since when a descriptor of this file would have heard of any loss in what has been read of it.
+    fn watched_since(
+        &self,
+        pinned: &Pinned,
+        deadline: Option<i64>,
+        now: Nanos,
+    ) -> Result<Nanos, Fault> {
         let kept = self.tries.kept.get(&pinned.identity).into_iter();
         let earliest = kept
             .filter(|it| !it.is_synced())
@@ -130,8 +168,8 @@ impl Inquest<'_> {
     }
 }
 
-fn check_with_sentinel(pinned: &Pinned, from: i64, until: Nanos) -> Result<(), Fault> {
-    let finding = match sentinel::ask(pinned, from, until) {
+fn check_answer(pinned: &Pinned, answer: io::Result<Finding>) -> Result<(), Fault> {
+    let finding = match answer {
         Ok(finding) => finding,
         Err(error) => match io_fault(&pinned.path, error) {
             Fault::Busy => return Err(Fault::Busy),

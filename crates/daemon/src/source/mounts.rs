@@ -37,8 +37,8 @@ impl Changes {
 #[derive(Clone, Copy)]
 struct Change {
     at: Nanos,
-    /// A mount has gone, and shows what was beneath.
-    uncovers: bool,
+    /// When a mount last went from there, whatever has been mounted since.
+    unmounted_at: Option<Nanos>,
 }
 
 pub(super) struct Log {
@@ -82,10 +82,15 @@ impl Log {
 
     fn note(&mut self, table: Vec<Mount>, at: Nanos) {
         let before = std::mem::replace(&mut self.table, table);
-        for (from, to, uncovers) in [(&before, &self.table, true), (&self.table, &before, false)] {
+        for (from, to, gone_at) in [
+            (&before, &self.table, Some(at)),
+            (&self.table, &before, None),
+        ] {
             let others = BTreeMap::from_iter(to.iter().map(|it| (it.id, it)));
             for mount in from.iter().filter(|it| others.get(&it.id) != Some(it)) {
-                (self.points).insert(mount.point.clone(), Change { at, uncovers });
+                let earlier = self.points.get(&mount.point);
+                let unmounted_at = gone_at.or(earlier.and_then(|it| it.unmounted_at));
+                (self.points).insert(mount.point.clone(), Change { at, unmounted_at });
             }
         }
         if self.points.len() > MOST_POINTS {
@@ -148,12 +153,21 @@ pub(super) fn have_never_changed() -> bool {
     own(|log| !log.has_changed) == Some(true)
 }
 
-/// When an unmount on this path last showed what was beneath, if that was after `since`. It may wait for a disk.
-pub(super) fn uncovered_at(path: &Path, since: i64) -> Option<Nanos> {
-    let counts = |it: &Change| it.uncovers && it.at as i64 > since;
-    own(|log| log.points.values().any(counts))?.then_some(())?;
+/// When a mount on this path last came or went, if that was after `since`. It may wait for a disk.
+pub(super) fn changed_at(path: &Path, since: i64) -> Option<Nanos> {
+    latest(path, since, |it| Some(it.at))
+}
+
+/// The same for those that went.
+pub(super) fn unmounted_at(path: &Path, since: i64) -> Option<Nanos> {
+    latest(path, since, |it| it.unmounted_at)
+}
+
+fn latest(path: &Path, since: i64, time_of: fn(Change) -> Option<Nanos>) -> Option<Nanos> {
+    let if_later = |it| time_of(it).filter(|&at| at as i64 > since);
+    own(|log| log.points.values().copied().find_map(if_later))??;
     let way = way(path);
-    own(|log| log.along(&way).filter(counts).map(|it| it.at).max())?
+    own(|log| log.along(&way).filter_map(if_later).max())?
 }
 
 #[cfg(test)]
@@ -175,10 +189,11 @@ fn a_way_is_steady_since_the_last_change_above_it_or_its_links() {
         |log: &Log, way: &[&str]| log.steady_since(&Vec::from_iter(way.iter().map(Into::into)));
     let ways: [&[_]; 4] = [&["/a/cd"], &["/a/c/d"], &["/b/d"], &["/b/link", "/a/d"]];
     assert_eq!(ways.map(|it| since(&log, it)), [1, 7, 5, 5]);
-    let uncovers = ["/a/c", "/b"].map(|it| log.points[Path::new(it)].uncovers);
-    assert_eq!(uncovers, [false, true]);
+    log.note(vec![mount(4, "/a/c"), mount(5, "/b"), mount(6, "/d")], 8);
+    let unmounted_at = ["/a/c", "/b", "/d"].map(|it| log.points[Path::new(it)].unmounted_at);
+    assert_eq!(unmounted_at, [Some(7), Some(5), None]);
     for id in 10..10 + 2 * MOST_POINTS as i32 {
         log.note(vec![mount(id, &format!("/churn/{id}"))], id as Nanos);
     }
-    assert!(log.points.len() <= MOST_POINTS && since(&log, &["/a/d"]) >= 10);
+    assert!(log.points.len() <= MOST_POINTS && since(&log, &["/e"]) >= 10);
 }

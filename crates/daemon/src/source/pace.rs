@@ -1,7 +1,7 @@
 //! How an opening or a sum shares its thread and its disks.
 //!
 //! A small manifest can ask for any amount of reading, so such work is a future that pauses between
-//! steps. It holds no descriptor or buffer while paused, and dropping it ends the work. It wakes
+//! steps. It holds no file or buffer while paused, and dropping it ends the work. It wakes
 //! itself if it can go on at once, and otherwise wants to be polled a little later.
 
 use std::future::poll_fn;
@@ -12,7 +12,7 @@ use tagflow_protocol::request::{Code, Error};
 use tagflow_protocol::{Nanos, SECOND};
 
 use super::pinned::Pinned;
-use super::visits::{Full, Visit};
+use super::visits::Visit;
 use super::{Fault, error};
 use crate::clock::Awake;
 
@@ -39,24 +39,23 @@ impl Pace {
             return Ok(visit);
         }
         rest();
-        self.await_room(&file.path, || Visit::to(file.device()))
-            .await
+        self.persist(&file.path, || Visit::to(file.device())).await
     }
 
-    /// A device that is only slow is waited for, for as long as its visits end.
-    pub async fn await_room(
+    /// What is only slow is waited for, for as long as its refusals differ. A device's do so whenever a visit ends.
+    pub async fn persist<T, Progress: PartialEq>(
         &self,
         path: &str,
-        enter: impl Fn() -> Result<Visit, Full>,
-    ) -> Result<Visit, Fault> {
+        mut attempt: impl FnMut() -> Result<T, Progress>,
+    ) -> Result<T, Fault> {
         let (mut clock, mut last) = (Awake::default(), None);
         loop {
-            let (full, now) = match enter() {
-                Ok(visit) => return Ok(visit),
-                Err(full) => (full, clock.now()),
+            let (progress, now) = match attempt() {
+                Ok(done) => return Ok(done),
+                Err(progress) => (progress, clock.now()),
             };
-            last.take_if(|(before, _)| *before != full);
-            if now - last.get_or_insert((full, now)).1 >= self.patience {
+            last.take_if(|(before, _)| *before != progress);
+            if now - last.get_or_insert((progress, now)).1 >= self.patience {
                 return Err(Fault::Unusable(unanswered(path, self.patience)));
             }
             give_way(false).await;

@@ -37,6 +37,11 @@ impl Visit {
         Ok(Self(device))
     }
 
+    /// For a question to the sentinel. Those have a count of their own, so they keep no opening from the device.
+    pub fn about(device: u64) -> Result<Self, Full> {
+        Self::to(!device)
+    }
+
     /// To the device that a walk of `path` would have to ask first.
     pub fn along(path: &Path) -> Result<Self, Full> {
         let mut path = PathBuf::from(path);

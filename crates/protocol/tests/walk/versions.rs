@@ -69,6 +69,9 @@ struct Walk {
     drained: BTreeSet<HostId>,
     /// A fault has taken the last copy that could be served.
     is_lost: bool,
+    /// Every step has been a read, so a drain must end.
+    is_calm: bool,
+    is_stuck: bool,
 }
 
 impl Walk {
@@ -111,6 +114,8 @@ impl Walk {
             may_choose: false,
             drained: BTreeSet::new(),
             is_lost: false,
+            is_calm: true,
+            is_stuck: false,
         };
         assert_eq!(this.versions().len(), 2 - usize::from(split == Backup));
         this
@@ -221,6 +226,7 @@ impl Walk {
                 self.w.set_moving(host, true);
                 let may_stop = self.w.may_stop(host);
                 self.drained.extend(may_stop.then_some(host));
+                self.is_stuck |= self.is_calm && !may_stop;
             }
             SwitchOff(place) => {
                 let host = self.drained.take(&self.host(place)?)?;
@@ -238,6 +244,7 @@ impl Walk {
                 self.w.c.boot(R);
             }
         }
+        self.is_calm &= matches!(step, Read(_) | Borrow | Race);
         if matches!(step, Flip(_) | Revert) {
             self.drained.clear();
             let is_open = self.may_choose && self.served.is_empty();
@@ -254,6 +261,7 @@ impl Walk {
         let failure = readers.iter().zip(ends).find(|it| it.1 != Some(Ok(())));
         match failure {
             _ if self.served.len() > 1 => Err("readers have had two versions".into()),
+            _ if self.is_stuck => Err("a drain has not ended, with no fault".into()),
             _ if self.is_lost && (failure.is_none() || !self.has_copy()) => Ok(()),
             _ if !self.has_copy() => Err("the last copy is gone".into()),
             Some(failure) => Err(format!("in the end, {failure:?}")),
@@ -308,7 +316,7 @@ fn so_do_a_receiver_and_its_backup() {
 }
 
 #[test]
-fn a_host_whose_version_is_chosen_at_any_moment_of_its_drain_stays_for_it() {
+fn a_host_whose_version_is_chosen_at_any_moment_of_its_drain_stays_until_it_is_copied() {
     let mut firsts = BTreeSet::new();
     for (pause, sync) in (0..100).flat_map(|it| [0, 300].map(|ms| (it * HOP, ms * MILLISECOND))) {
         let mut walk = Walk::new(FormerReceiver);
@@ -319,16 +327,26 @@ fn a_host_whose_version_is_chosen_at_any_moment_of_its_drain_stays_for_it() {
         let mut read = (pause < 50 * HOP).then(|| c.start(R, id, Call::Locate { flow: FLOW }));
         c.sleep((50 * HOP).saturating_sub(pause));
         walk.w.set_moving(R, true);
-        let (until, c) = (walk.w.c.now + 3 * SECOND, &mut walk.w.c);
-        let mut was_let_go = false;
+        let (until, c) = (walk.w.c.now + 10 * SECOND, &mut walk.w.c);
+        let mut left_behind = None;
         c.sleep(pause.saturating_sub(50 * HOP));
         let read = read.get_or_insert_with(|| c.start(R, id, Call::Locate { flow: FLOW }));
         while c.step(until) {
-            was_let_go |= c.hosts[&R].stats().coflows_unmoved == Some(0);
+            if c.hosts[&R].stats().coflows_unmoved == Some(0) && left_behind.is_none() {
+                let others = c.disks.iter().filter(|it| *it.0 != R);
+                let copies = others.flat_map(|it| it.1.flows.values());
+                let copies = copies.filter(|it| it.key.with_copy(0).flow == FLOW);
+                left_behind = Some(Vec::from_iter(copies.filter_map(|it| it.sums?.digest)));
+            }
         }
-        let is_served = matches!(c.take_reply(*read), Some(Response::Located(_)));
-        assert_ne!(is_served, was_let_go, "{pause} ns, {sync} ns");
-        firsts.insert(is_served);
+        let left_behind = left_behind.unwrap_or_else(|| panic!("{pause} ns, {sync} ns"));
+        let served = match c.take_reply(*read) {
+            Some(Response::Located(it)) => it.digest,
+            _ => None,
+        };
+        let is_kept = served.is_none_or(|it| left_behind.contains(&it));
+        assert!(is_kept, "{pause} ns, {sync} ns");
+        firsts.insert(served.is_some());
     }
     assert_eq!(firsts.len(), 2, "the pauses span the leave");
 }

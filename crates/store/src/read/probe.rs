@@ -10,12 +10,12 @@ use tagflow_protocol::{FlowKey, Ticket};
 use super::Reader;
 use super::fetch::{Medium, Need, ReadError, fetch};
 use crate::directory::watch::{HUNG_TICKS, hang};
-use crate::disk::Access;
+use crate::disk::{Access, BLOCK};
 use crate::event::Event;
 use crate::index::{Extent, STEP_ITEMS, SegmentId, Target, VolumeId};
 use crate::queue::TIDY_PERIOD;
-use crate::segment;
-use crate::storage::Storage;
+use crate::storage::{Storage, replace};
+use crate::{errand, journal, segment};
 
 type Keys = Option<RangeInclusive<FlowKey>>;
 
@@ -77,8 +77,7 @@ fn find_unread(
     });
     if ends.is_empty() && only.is_none() {
         // Empty flows are in every disk's journal.
-        let mut volumes = storage.volumes.iter().filter(|it| !it.watch.is_hung());
-        let answers = volumes.any(|it| it.disk.list().is_ok());
+        let answers = (0..storage.volumes.len()).any(|it| gives_journal(storage, it));
         return answers.then(Vec::new).ok_or(ReadError::Busy(hang()));
     }
     let mut volumes = BTreeMap::<_, Vec<SegmentId>>::new();
@@ -125,6 +124,30 @@ fn find_unread(
         });
     }
     Ok(Vec::from_iter(unread))
+}
+
+/// Whether the start of a journal comes from the device. A cache would answer a listing.
+fn gives_journal(storage: &Arc<Storage>, number: VolumeId) -> bool {
+    if storage.volumes[number].watch.is_hung() {
+        return false;
+    }
+    let shared = storage.clone();
+    let result = storage.readers.run(move || {
+        let (disk, mut block) = (&shared.volumes[number].disk, shared.pool.take(BLOCK, false));
+        let mut read = |name: &str| {
+            let file = disk.open(name, Access::ReadDevice).ok()?;
+            let filled = file.read_at(&mut block[..BLOCK], 0).ok()?;
+            // A block that was never written reads as zeros, without the device.
+            Some(block[..filled].iter().any(|&it| it != 0))
+        };
+        let names = disk.list().unwrap_or_default();
+        (names.iter()).any(|it| journal::stem_of(it).is_some() && read(it) == Some(true))
+    });
+    let answers = errand::wait(&result, HUNG_TICKS) == Some(true);
+    if !answers {
+        replace::inspect(storage, number);
+    }
+    answers
 }
 
 /// Lets go of the catalog from time to time.

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::thread;
 
 use rustix::fs::{
-    AtFlags, Mode, OFlags, StatxFlags, fstat, major, minor, open, openat, statx, syncfs,
+    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, major, minor, open, statx, syncfs,
 };
 use rustix::io::retry_on_intr;
 use rustix::thread::{CapabilitySet, capabilities};
@@ -44,7 +44,7 @@ pub(super) struct Disks {
 }
 
 struct Post {
-    directory: File,
+    held: File,
     device: u64,
     sound: Mutex<Span>,
 }
@@ -102,8 +102,9 @@ impl Disks {
         let roots = Vec::from_iter(self.roots.iter().chain(uppers));
         let mut old = std::mem::take(&mut self.posts);
         for mount in table.iter().filter(|it| KINDS.contains(&&*it.kind)) {
-            let has_root = roots.iter().any(|it| has_root(mount, it));
-            if !(has_root || (*MAY_COPY && has_sources(mount))) {
+            let own_roots = roots.iter().filter(|it| has_root(mount, it));
+            let own_roots = Vec::from_iter(own_roots.map(|it| it.to_path_buf()));
+            if own_roots.is_empty() && !(*MAY_COPY && has_sources(mount)) {
                 continue;
             }
             // One that could not be opened may have been covered by another mount.
@@ -112,7 +113,7 @@ impl Disks {
             let post = kept.map(|it| it.1.clone()).unwrap_or_else(|| {
                 let post = Slot::default();
                 let (mount, slot) = (mount.clone(), post.clone());
-                let open = move || drop(slot.set(Post::open(&mount, has_root)));
+                let open = move || drop(slot.set(Post::open(&mount, &own_roots)));
                 if thread::Builder::new().spawn(open).is_err() {
                     let _ = post.set(None);
                 }
@@ -182,20 +183,26 @@ fn are_alike(upper: &OwnedFd, shown: &OwnedFd) -> bool {
 
 impl Post {
     /// A descriptor keeps its mount busy, so it is taken on a copy of the mount, which is in no namespace. Without the
-    /// right to make one, it holds only a mount that `has_root`: one below may be a volume that others must unmount.
-    fn open(mount: &Mount, has_root: bool) -> Option<Self> {
-        let top = open(&mount.point, LOCATION, Mode::empty()).ok()?;
-        (mount_id(&top) == Some(mount.id)).then_some(())?;
-        let top = copy_of(&top).or(has_root.then_some(top))?;
-        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let directory = openat(top, ".", flags, Mode::empty()).ok()?.into();
+    /// right to make one, it holds only a mount that has `roots`: one below may be a volume that others must unmount.
+    fn open(mount: &Mount, roots: &[PathBuf]) -> Option<Self> {
+        // A mount may be of one file, and its top may be closed to a user who can read a root.
+        let held = std::iter::once(&mount.point)
+            .chain(roots)
+            .find_map(|name| {
+                let top = open(name, LOCATION, Mode::empty()).ok()?;
+                (mount_id(&top) == Some(mount.id)).then_some(())?;
+                let top = copy_of(&top).or((!roots.is_empty()).then_some(top))?;
+                let kind = FileType::from_raw_mode(fstat(&top).ok()?.st_mode);
+                matches!(kind, FileType::Directory | FileType::RegularFile).then_some(())?;
+                File::open(format!("/proc/self/fd/{}", top.as_raw_fd())).ok()
+            })?;
         let span = Span {
             errors: errors_of(mount.device),
             from: clock::now(),
             until: 0,
         };
         Some(Self {
-            directory,
+            held,
             device: mount.device,
             sound: Mutex::new(span),
         })
@@ -206,7 +213,7 @@ impl Post {
         let sound = &mut *self.sound.lock().unwrap();
         if sound.from as i64 <= from && (sound.until as i64) < until {
             sound.until = clock::now();
-            let synced = retry_on_intr(|| syncfs(&self.directory));
+            let synced = retry_on_intr(|| syncfs(&self.held));
             let before = std::mem::replace(&mut sound.errors, errors_of(self.device));
             if synced.is_err() || before != sound.errors {
                 sound.from = clock::now();

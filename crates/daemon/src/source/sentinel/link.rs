@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{major, minor};
 use tagflow_protocol::control::Date;
 use tagflow_protocol::{MILLISECOND, Nanos};
 
@@ -19,13 +21,20 @@ use super::{
 };
 use crate::clock;
 use crate::config::Config;
-use crate::source::Roots;
+use crate::source::pace::Pace;
 use crate::source::pinned::Pinned;
+use crate::source::visits::Visit;
+use crate::source::{Fault, Roots};
 
 /// For a sentinel's start or welcome, and between two tries.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The steady clock creeps ahead of the machine's, so the sentinel is told of it again after so long.
 const READING_LIFE_MS: u32 = 10_000;
+/// Most answers come within this, and are spared the wait for a coflow's next round of looks.
+const FIRST_WAIT: Timespec = Timespec {
+    tv_sec: 0,
+    tv_nsec: 100 * MILLISECOND as i64,
+};
 
 static LINK: Mutex<Link> = Mutex::new(Link {
     sentinel: None,
@@ -148,12 +157,45 @@ pub fn earlier_date(now: Nanos) -> Option<Date> {
     Some(Date { era, ms })
 }
 
-/// Whether a file was sound between these times. It may wait long for a disk.
-pub(in crate::source) fn ask(
+/// Whether a file was sound between these times. The sync may have much to write for other programs, so the wait keeps
+/// no thread and no visit to the disk. It fails only once the disk has written nothing for the pace's patience.
+pub(in crate::source) async fn ask(
     file: &Pinned,
     excused_until: i64,
     watched_since: Nanos,
-) -> io::Result<Finding> {
+    pace: &Pace,
+) -> Result<io::Result<Finding>, Fault> {
+    let mut asked = None;
+    let attempt = || {
+        let mut wait = Timespec::default();
+        if asked.is_none()
+            && let Ok(turn) = Visit::about(file.device())
+        {
+            match put_question(file, excused_until, watched_since) {
+                Ok(stream) => (asked, wait) = (Some((stream, turn)), FIRST_WAIT),
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+        match &asked {
+            Some((stream, _)) if is_readable(stream, wait) => Ok(receive(BufReader::new(stream))),
+            _ => Err(sectors_written(file.device())),
+        }
+    };
+    pace.persist(&file.path, attempt).await
+}
+
+fn is_readable(stream: &UnixStream, wait: Timespec) -> bool {
+    poll(&mut [PollFd::new(stream, PollFlags::IN)], Some(&wait)) == Ok(1)
+}
+
+/// `None` for Btrfs and overlays, whose device numbers name no disk.
+fn sectors_written(device: u64) -> Option<u64> {
+    let path = format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
+    let counts = fs::read_to_string(path).ok()?;
+    counts.split_whitespace().nth(6)?.parse().ok()
+}
+
+fn put_question(file: &Pinned, excused_until: i64, watched_since: Nanos) -> io::Result<UnixStream> {
     let address = LINK.lock().unwrap().sentinel.clone().map(|it| it.0);
     let stream = connect(&address.ok_or(io::ErrorKind::NotConnected)?)?;
     let question = Question {
@@ -163,6 +205,5 @@ pub(in crate::source) fn ask(
         excused_until: clock::to_machine(excused_until),
         watched_since: clock::to_machine(watched_since as i64),
     };
-    send(&stream, &Request::Vouch(question))?;
-    receive(BufReader::new(&stream))
+    send(&stream, &Request::Vouch(question)).map(|()| stream)
 }

@@ -1,7 +1,8 @@
 //! Who takes the root once an operator has declared all of its voters destroyed.
 //!
 //! That may be said at several hosts at once. So **a host takes the root only when every other stable host has said,
-//! since its claim began, that it has no claim, or is silent.** Of two that claim, the higher number gives way.
+//! in this round of its claim, that it has no claim, or is silent.** Of two that claim, the higher number gives way.
+//! A round is too short for another host to find this one silent, and take the root meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +20,8 @@ pub struct Heir {
     claim: Option<OwnClaim>,
 }
 
+/// One round of a claim. The default is over.
+#[derive(Default)]
 struct OwnClaim {
     number: u64,
     awaited: BTreeSet<HostId>,
@@ -32,12 +35,7 @@ impl Heir {
         }
         self.given_up.insert(host);
         if self.claim.is_none() && self.vacant_root(cx).is_some() {
-            let others = cx.chain().stable().iter().filter(|&&it| it != cx.host());
-            self.claim = Some(OwnClaim {
-                awaited: others.copied().collect(),
-                number: cx.rng().u64(..),
-                ask_at: cx.now(),
-            });
+            self.claim = Some(OwnClaim::default());
         }
     }
 
@@ -75,6 +73,15 @@ impl Heir {
     /// Does what is due, and returns when to call it again.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Nanos> {
         let (mut claim, own) = (self.claim.take()?, cx.host());
+        let is_new = claim.ask_at <= cx.now();
+        if is_new {
+            let others = cx.chain().stable().iter().filter(|&&it| it != own);
+            claim = OwnClaim {
+                awaited: others.copied().collect(),
+                number: cx.rng().u64(..),
+                ask_at: cx.now() + cx.link().patience() / 2,
+            };
+        }
         let root = self.vacant_root(cx)?;
         let is_awaited = |it: &HostId| !self.given_up.contains(it) && !cx.link().is_suspect(*it);
         let awaited = Vec::from_iter(claim.awaited.iter().copied().filter(is_awaited));
@@ -82,8 +89,7 @@ impl Heir {
             let successor = cx.chain().refilled(root, own).into();
             cx.send(own, Message::Generation(GroupId::ROOT, successor));
             return None;
-        } else if claim.ask_at <= cx.now() {
-            claim.ask_at = cx.now() + cx.link().patience() / 2;
+        } else if is_new {
             cx.send_each(awaited, Claim(claim.number).into());
         }
         Some(self.claim.insert(claim).ask_at)

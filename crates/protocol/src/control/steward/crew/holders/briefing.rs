@@ -64,6 +64,9 @@ impl Crew {
         {
             self.poll_unfinished_copy(cx, record, name);
         }
+        if record.failure().is_some() {
+            self.feed_shortfall(cx, record, name);
+        }
         self.follow_roster(cx, record, name, &fed);
         self.note_debt_of_copy(cx, record, name);
     }
@@ -192,7 +195,7 @@ impl Crew {
         let view = &mut lot.copies[at];
         (view.parts, view.line, view.report, view.fault, view.excuse) = Default::default();
         (view.brief_serial, view.knows_verdict) = (Some(brief.serial), brief.decision.is_some());
-        view.has_refused = false;
+        (view.has_refused, view.shortfall) = (false, None);
         let mut share = view.next_share(&lot.parts);
         if let Some(ever) = ever {
             // Nothing says which flows the lot had when it was fed.

@@ -68,6 +68,28 @@ impl Crew {
         }
     }
 
+    /// Has a former receiver send its [shortfall](super::formers) to the lot's unfinished copy, once for each share.
+    pub(super) fn feed_shortfall(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        name: HostId,
+    ) -> Option<()> {
+        let (former, shortfall) = self.shortfall(cx, name)?;
+        let copy = self.lot(name)?.current().find(|it| !it.copy.is_whole)?.copy;
+        let ticket = copy.ticket(record.ticket);
+        let mut supply = self.supply_to(record, copy.host, ticket)?;
+        (supply.flows, supply.tried) = (shortfall.flows.clone(), vec![former.host]);
+        let order = Some((former, self.brief_at(former)?, supply.flows.clone()));
+        let view = self.holders_mut().view_mut(copy.host, ticket)?;
+        if view.shortfall != order {
+            view.shortfall = order;
+            cx.tell_member(former.host, former.ticket, ToMember::Supply(supply.into()));
+        }
+        self.poll_unfinished_copy(cx, record, name);
+        Some(())
+    }
+
     /// Whether another holder may have the flows that a host asks for under this ticket.
     pub fn has_other_holders(&self, record: &Record, host: HostId, ticket: Ticket) -> bool {
         let has_copies = self.lot(host).is_some_and(|lot| !lot.copies.is_empty());
@@ -114,7 +136,13 @@ impl Crew {
                 .hands_over()
                 .then(|| self.donor_of(cx, record, name))
                 .flatten();
-            let from = donor.map_or(name, |it| it.host);
+            let fullest = || {
+                self.shortfall(cx, name)?;
+                let holders = self.bare_holders_of(cx, record, name).into_iter().rev();
+                let staying = holders.filter(|it| it.is_whole && it.condition == Condition::Sound);
+                staying.max_by_key(|it| it.saved)
+            };
+            let from = donor.or_else(fullest).map_or(name, |it| it.host);
             let mut views = self.lot(name).into_iter().flat_map(|lot| lot.current());
             let view = views.find(|it| it.copy.host == from);
             let ticket = view.map_or(record.ticket, |it| it.copy.ticket(record.ticket));

@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::super::Crew;
+use super::formers::Shortfall;
 use super::plan::{Condition, Holder, Stock};
 use super::standing::answers;
 use crate::control::context::Context;
@@ -120,6 +121,8 @@ struct Hearing {
     /// A leave stands for as long as its witnesses do.
     is_granted: bool,
     wished_at: Nanos,
+    /// By lot.
+    shortfalls: BTreeMap<HostId, Shortfall>,
 }
 
 /// A holder is asked for its list.
@@ -197,6 +200,15 @@ impl Gate {
             let (&lot, _) = needed.find(|it| it.1.binary_search(&flow).is_ok())?;
             let mut witnesses = hearing.witnesses.iter().map(|it| it.question.place);
             Some(witnesses.find(|it| it.lot == lot)?.host)
+        })
+    }
+
+    /// What the first former receiver that waits for this lot has to give it.
+    pub fn shortfall(&self, cx: &Context, lot: HostId) -> Option<(Place, &Shortfall)> {
+        let mut all = (self.hearings.iter()).filter(|it| it.0.is_of_formers);
+        all.find_map(|(wish, it)| {
+            let shortfall = it.shortfalls.get(&lot)?;
+            answers(cx, wish.place.host).then_some((wish.place, shortfall))
         })
     }
 
@@ -279,6 +291,7 @@ impl Crew {
                 repeats: 0,
                 is_granted: false,
                 wished_at: 0,
+                shortfalls: BTreeMap::new(),
             },
         };
         hearing.wished_at = cx.now();
@@ -330,6 +343,7 @@ impl Crew {
             }
         });
         let (mut before, mut is_covered) = (std::mem::take(&mut hearing.witnesses), true);
+        hearing.shortfalls.retain(|lot, _| needed.contains_key(lot));
         for (&lot, flows) in &*needed {
             for (holder, at) in self.witnesses_in(cx, record, lot, place, &hearing.cover)? {
                 let brief = self.brief_at(at)?;
@@ -341,6 +355,9 @@ impl Crew {
                     stage: Stage::Looking,
                 });
                 self.examine(cx, &mut witness, &holder, flows);
+                if wish.is_of_formers && record.failure().is_some() {
+                    self.follow_shortfall(cx, &mut hearing.shortfalls, &witness, flows);
+                }
                 is_covered &= matches!(witness.stage, Stage::Sworn(listed)
                     if self.has_right_bytes(cx, record, (&holder, listed), place, &hearing.cover));
                 hearing.witnesses.push(witness);
@@ -360,6 +377,26 @@ impl Crew {
             *stage = self.begin_probing(cx, question.place);
         }
         None
+    }
+
+    fn follow_shortfall(
+        &mut self,
+        cx: &Context,
+        shortfalls: &mut BTreeMap<HostId, Shortfall>,
+        Witness { question, stage }: &Witness,
+        flows: &[FlowId],
+    ) {
+        let (holders, lot) = (self.holders_mut(), question.place.lot);
+        let found = match (stage, &question.answer, &holders.read) {
+            (Stage::Looking, ..) => shortfalls.remove(&lot),
+            (Stage::Lacking, Some(list), Some(read)) => Shortfall::of(flows, &list.saved, read),
+            _ => None,
+        };
+        shortfalls.remove(&lot);
+        if let Some(found) = found {
+            shortfalls.insert(lot, found);
+            holders.look_again(cx, lot);
+        }
     }
 
     fn begin_probing(&mut self, cx: &mut Context, place: Place) -> Stage {

@@ -148,6 +148,9 @@ impl Review<'_> {
             .first()
             .filter(|it| it.condition == Condition::Sound);
         let (has_failed, mut is_under_way) = (record.verdict.is_some(), false);
+        let shortfall = (has_failed && donor.is_none())
+            .then(|| crew.shortfall(cx, name))
+            .flatten();
 
         let may_be_donor =
             |it: &Holder| it.is_whole && it.answers() && (it.saved.is_none() || it.is_reading);
@@ -175,7 +178,9 @@ impl Review<'_> {
             } else if copy.is_whole {
                 // Until the verdict it is fed what it lacks.
                 is_under_way |= !has_failed && is_sound && !copy.has_all() && lot.cuts.is_empty();
-            } else if donor.map_or(!has_failed || holders.iter().any(may_be_donor), is_behind) {
+            } else if shortfall.is_some()
+                || donor.map_or(!has_failed || holders.iter().any(may_be_donor), is_behind)
+            {
                 is_under_way = true;
             } else if has_failed || donor.is_some_and(|it| it.is_level_with(copy)) {
                 // Whatever a failed coflow's copy has may be all that is left.
@@ -188,14 +193,22 @@ impl Review<'_> {
         if has_failed {
             self.reinstate_one(lot);
         }
-        if let Some(donor) = donor.filter(|_| !is_under_way) {
+        // A holder that may have more than the witness is heard first.
+        let is_short = shortfall.is_some_and(|(_, shortfall)| {
+            let mut sound = holders.iter().filter(|it| it.condition == Condition::Sound);
+            sound.all(|it| it.saved.is_some_and(|it| it <= shortfall.listed))
+        });
+        if (donor.is_some() || is_short) && !is_under_way {
             let hosts = Vec::from_iter(holders.iter().map(|it| it.host));
             let host = self.choose_apart_from_sender(lot, &hosts, &[]);
             let host = host.or_else(|| self.choose(lot, &hosts, &[], false));
             if let Some(host) = host {
                 self.place(name, host);
             }
-            if has_failed && (host.is_none() || lot.setbacks.is_some()) {
+            if let Some(donor) = donor
+                && has_failed
+                && (host.is_none() || lot.setbacks.is_some())
+            {
                 // A whole copy is fed no more. Once it is retired, its host can take another.
                 let is_short = |it: &&Holder| it.saved.is_some() && it.saved < donor.saved;
                 for copy in copies.iter().filter(is_short) {
@@ -207,7 +220,10 @@ impl Review<'_> {
         }
         // Nothing tells of a holder that was only paused, when it returns.
         let is_silent = |it: &Holder| matches!(it.condition, Condition::Silent | Condition::Absent);
-        match donor.is_some() || (!copies.is_empty() && holders.iter().any(is_silent)) {
+        match donor.is_some()
+            || shortfall.is_some()
+            || (!copies.is_empty() && holders.iter().any(is_silent))
+        {
             true => Outlook::Unsettled,
             false => Outlook::Safe,
         }

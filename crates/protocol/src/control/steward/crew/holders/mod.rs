@@ -165,6 +165,8 @@ struct CopyView {
     excuse: Option<Excuse>,
     /// The senders that have joined its ticket, to send it flows from their sources.
     helpers: BTreeSet<HostId>,
+    /// The former receiver that was last told to send it flows since that share, with the serial of its own.
+    shortfall: Option<(Place, u32, Vec<Run>)>,
 }
 
 fn load_of(parts: &[Part]) -> Load {
@@ -517,6 +519,7 @@ impl Crew {
                         poll_at: cx.now(),
                         excuse: None,
                         helpers: BTreeSet::new(),
+                        shortfall: None,
                     },
                 );
             }

@@ -1,0 +1,37 @@
+# Independent tests of the fixes of 0.8.0
+
+**Four of the new rules had brought bugs of their own, and the sentinel most.** Each tester was a model that had written none of the code. It had 10 to 20 minutes, where 30 were meant.
+
+| Part | Finds | New with the fix | Fixed | Still open |
+|---|---|---|---|---|
+| Holders, answers, drains and the store | 4 | 2 | 4 | |
+| The sentinel | 6 | 6 | 4, and half of one | Unbindable volumes, and a remount at once |
+| Dask, `Exchange` and reads | 5 | 1 | 1 | Two wrong answers, and two false failures beside `drain --move` |
+| The upgrade, and lost quorums | 4 | 1 | 1 | Survivors that are away in turns, their remedy, and a slow third drain |
+
+The [known issues](../docs/known-issues.md) have those that are open.
+
+## What held
+
+- Six runs under random faults, with 2,644 coflows and 192 faults, lost no data and gave no wrong bytes.
+- A failed coflow kept one version of each of 20,000 flows through a restart of all hosts.
+- Disks of 0.3.0 to 0.7.0 opened after every host was killed, with complete, open and failed coflows.
+- Forty random `Exchange` runs with drains, kills and pauses.
+- The demo, and one seed each of `fast` and `blocks` beside TCP, had every byte right. They ran on a busy machine with a quick build, so their times are not published.
+
+## Not tested by anyone but their authors
+
+- Spark's maps that run again, and damaged or cut reads. Both were only read.
+- The deadline of reads, unreadable sources, and the fixes of the finds above.
+- Wiped headers, Btrfs holes, deposed stewards, and wrong clocks.
+- The sentinel under systemd or a kubelet, and its leaks of descriptors and processes.
+
+## Leads
+
+- A read with `anywhere` once stalled for 36 s after a cancelled drain.
+- A root on an unbindable mount may block `umount`. A sentinel may keep an old namespace's disks. A start beside a frozen sentinel may leave none for 30 s.
+- Spark's `Pickles` counts no `BINGET` towards its bound on memory, and may call equal rows changed if their strings are shared differently.
+- A signal inside `_Steps.__exit__` could lose an item and record no failure.
+- Under Dask, a `MultiIndex` of one level comes back flat, and a NaN beside another map's floats can change its type.
+- Soak seeds 4077000100 and 5077000244 fail at ce34e62d, with a `host_lost` refusal and a release with another ticket. Neither is traced.
+- `large_sources_cause_overloaded`, as strict as in `d7d1c3d5`, fails on starved cores.
