@@ -111,6 +111,10 @@ class Run:
         manifests = [(it, self.manifest(it, numbers)) for it in self.led_here()]
         pids = [(await it.get("/v1/host"))["pid"] for it in machine.daemons.values()]
         before, sync = await self.counters(), meters.sync_seconds(machine.home)
+        if (late := time.time() - self.start_at + CLOCK_SECONDS) > 0:
+            raise SystemExit(
+                f"This machine was ready {late:.1f} s late, so the run is void. Choose a later start."
+            )
         await sleep_until(self.start_at - CLOCK_SECONDS)
         clocks = [meters.compare_clock(clock)]
         calls = asyncio.gather(*(self.submit(*it, end) for it in manifests))
