@@ -132,3 +132,8 @@ gains are not the code's alone. Every byte of all four runs was read back and wa
 
 - The first two streams were void. Machines worked out their own start time, and some chose another.
 - The check called an unreadable stage "wrong bytes", and the machines had been given back before anyone looked. The steps show that none of those 69 receivers had saved it. It now prints the stage's status.
+
+## The question for a quarter of the tier
+
+A wide stage counts a tenth of its bytes as lost on a network that loses none, and no run on one machine shows that.
+How long do datagrams take between these machines while such a stage runs, and how fast does plain TCP move the same bytes between them? A quarter of the size is enough for that.
