@@ -71,3 +71,9 @@ The fabric bound a socket for each of the 1,024 hosts that might join. The defau
 | `a_copy_on_a_disk_that_is_offline_is_to_be_fetched_again` | A failed read has its disk inspected and taken out of use on another thread, which raced with the test's second read | A store for each of the two errors |
 | `absent_disk_gives_data_lost`, in about one run of twenty | A disk that seemed slow got no flow. Or a flow lay on both disks, and its answer was rightly cut short | The script checks the spread, and allows a cut only for flows that take two loads |
 | `checks.copies` called a read's `draining` a broken promise, once | A client had rerouted a saved batch to a draining host, and read it there. The manual says that such a batch is `lost`, and is read with `anywhere` | The checker allows that answer only at that stand-in, for a plain read of a batch that was reported `lost`, during that host's move |
+
+## A drain that ended before its batch
+
+`drain_returns_after_taking_another_batch` slept 0.15 s after the host's count fell to 0, added a batch, and required that the command was still running.
+The command ends 0.25 to 1.4 s after that count (twelve runs), so the set-up lost its race in one run of six on a busy machine. The product was right each time.
+The command's calls now pass a relay, which holds its question about the votes until the batch is in. Ten runs of ten pass. In both forms the host refuses the batch, as 0.7.0 does.
