@@ -26,6 +26,9 @@ The first guess was that all of the spread is hints about late hosts. That holds
 A host that has been passed over for 16 pulses is now asked at every fourth, and three runs with prompt cores gave 7. The price is up to 3 s more before two sides of a long partition, of a few hosts each, list each other again. A host that restarts, or was cut off alone, speaks up as soon as before.
 The beats stay, since evictions rest on them. So does the test.
 
+It failed CI once more, at about 9.6. By then the ring was shelved, and the half that was put down to it was the chain's beats to dead neighbours: each was sent about ten times and by four detours, and each of those cost a `Hello`.
+A peer that has been given up on now gets such a message once directly, and once by a third host 1.5 s later. Anything else that is sent to it, or any datagram from it, restores the usual repeats. The first beat that a host misses has them too, so loss alone evicts nobody. Ten runs side by side on four cores each gave 5.
+
 ## A sleep in place of a step of the upgrade
 
 `upgrade_keeps_retired_copy_of_failed_coflow` stopped every host 3 s after it had removed a dead one. In 7 of 12 runs hundreds of groups had yet to move, and one run failed because its coflow was in such a group. The procedure says to wait for those moves. With that wait, 20 of 20 passed.

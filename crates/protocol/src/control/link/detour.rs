@@ -168,6 +168,9 @@ impl Link {
             peer.path.rest = if gone { long_rest } else { 1 };
             peer.path.tries = tries.wrapping_add(1);
             if let Some(other) = self.third_host(host, tries.is_multiple_of(2)) {
+                if self.peers[&host].is_forlorn() {
+                    return (other, hop.before(&bytes));
+                }
                 self.detours.push(other, hop, &bytes);
             }
         }

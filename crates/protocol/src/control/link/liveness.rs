@@ -206,8 +206,8 @@ impl Link {
     }
 
     pub fn probe(&mut self, now: Nanos, host: HostId) {
-        let peer = self.peer(now, host);
-        (peer.is_casual, peer.held_until) = (false, None);
+        self.insist(now, host);
+        self.peer(now, host).held_until = None;
         if self.peer(now, host).outbound.len() == 0 {
             self.send(now, host, PROBE);
         }
@@ -386,4 +386,32 @@ fn links_that_only_linger_are_forgotten_after_one_sleep() {
     wakes.dedup();
     assert_eq!(wakes, [7 * SECOND]);
     assert!(links.iter().all(|link| link.peers.is_empty()));
+}
+
+#[test]
+fn a_casual_message_to_a_peer_that_was_given_up_on_is_repeated_once() {
+    use crate::control::link::clock::Clock;
+    let mut link = Link::new(0, 0, 1 << 30, 1_200, 60 * SECOND);
+    link.set_hosts(0, [0, 1, 2].into());
+    let mut sent_in = |from: Nanos, insists: bool| {
+        link.send_casually(from, 1, b"beat");
+        let mut sent = [0; 2];
+        for now in (0..10_000).map(|ms| from + ms * MILLISECOND) {
+            if insists && now == from + 10 * MILLISECOND {
+                link.send(now, 1, b"vote");
+            }
+            link.handle_timeout(now);
+            while let Some((to, _)) = link.poll_transmit(now, &Clock::new(0, 0)) {
+                sent[to as usize - 1] += 1;
+            }
+            if insists && link.is_doubtful(1) {
+                assert!(now < from + 100 * MILLISECOND);
+                break;
+            }
+        }
+        sent
+    };
+    assert!(sent_in(0, false)[0] > 8);
+    assert_eq!(sent_in(30 * SECOND, false), [1, 1]);
+    sent_in(60 * SECOND, true);
 }
