@@ -2,11 +2,13 @@
 
 import asyncio
 import http.server
+import itertools
 import random
 import struct
+import sys
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 from tagflow import (
@@ -19,6 +21,7 @@ from tagflow import (
     new_id,
 )
 from tagflow._crc32c import crc32c
+from tagflow._items import staying_failed
 
 DATA = random.Random(1).randbytes(3 << 19)
 CUT = 1 << 20
@@ -145,6 +148,30 @@ def test_a_read_that_has_raised_never_ends_as_if_whole() -> None:
         for _ in range(2):
             with pytest.raises(TagflowError, match="DamagedError has cut"):
                 list(flows)
+
+
+def test_nor_does_one_that_a_signal_has_interrupted_at_any_call() -> None:
+    """Python runs a signal's handler as a function begins, and after a built-in one."""
+
+    def interrupt(frame, event, _):
+        nonlocal left
+        if event in ("call", "c_return") and frame is not here:
+            left -= 1
+            if left == 0:
+                raise KeyboardInterrupt
+
+    here = sys._getframe()
+    for moment in itertools.count(1):
+        items, got, left = staying_failed(lambda: (yield from "ab"))(), [], moment
+        with suppress(KeyboardInterrupt):
+            sys.setprofile(interrupt)
+            got.append(next(items))
+            sys.setprofile(None)
+        with suppress(TagflowError):
+            assert got + list(items) == ["a", "b"]
+        if left > 0:
+            break
+    assert moment > 2
 
 
 def test_nor_does_one_that_was_cancelled(cluster) -> None:

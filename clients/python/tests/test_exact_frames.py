@@ -231,6 +231,21 @@ def test_types_are_widened_only_as_far_as_their_values_need(
     assert str(joined(first, second, meta=meta).dtype) == common
 
 
+@pytest.mark.parametrize("other", [[0.5], pd.array([0.5]), ["a"], DAYS[:1]])
+def test_a_decimal_or_complex_nan_is_no_null(other):
+    odd = complex("nan+1j")
+    for column in objects(Decimal("NaN")), objects(odd), pd.Series([odd]):
+        assert str(joined(other, column).iloc[1]) == str(column[0])
+
+
+def test_an_index_of_one_level_keeps_its_tuples():
+    deep = pd.DataFrame({"v": 0}, pd.MultiIndex.from_arrays([[1, 2]], names=["key"]))
+    for frames in itertools.product([deep, deep.set_axis([3, 4])], repeat=2):
+        [got] = shuffled(frames, deep[:0])
+        assert list(got.index) == [it for frame in frames for it in frame.index]
+    pd.testing.assert_frame_equal(shuffled([deep], deep[:0])[0], deep)
+
+
 def test_ordered_categories_keep_every_maps_order():
     def merged(*orders):
         got = joined(*(categories(it, ordered=True) for it in orders))

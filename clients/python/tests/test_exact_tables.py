@@ -178,6 +178,7 @@ COLUMNS = [
     *(pd.Series(["a"], dtype=it) for it in (object, "string", "category")),
     *(pd.Series([True], dtype=it) for it in (bool, "boolean")),
     pd.Series([LONG]),
+    *(pd.Series(it, dtype=object) for it in ([LONG], [None, 1])),
     pd.Series([pd.Interval(0, 1)]),
     pd.Series([pd.Interval(0.5, 1)]),
     pd.Series([pd.Period("2020-01")]),
@@ -202,6 +203,33 @@ def test_a_joined_table_gives_pandas_the_values_of_its_pieces():
             assert values(got) == [it for table in pair for it in values(table)], pair
             kept += 1
     assert kept > 200
+
+
+@pytest.mark.parametrize(
+    "nest, kind",
+    [
+        (lambda it: [it], None),
+        (lambda it: {"id": it}, None),
+        (lambda it: [{"ids": [it]}], None),
+        (lambda it: [it], pa.list_(pa.uint64(), 1)),
+        (lambda it: [("id", it)], pa.map_(pa.string(), pa.int64())),
+    ],
+)
+def test_pandas_is_refused_nested_integers_that_anothers_null_would_round(nest, kind):
+    def whole(*maps):
+        frames = (pd.DataFrame({"value": list(map(nest, it))}) for it in maps)
+        schema = kind and pa.schema({"value": kind})
+        tables = [pa.Table.from_pandas(it, schema, False) for it in frames]
+        return _columns.concat(_ipc.decode(written(tables)))
+
+    for other in [None, 1], [None]:
+        got = whole([LONG], other)
+        with pytest.raises(TypeError, match="would round the integers of value"):
+            got.to_pandas()
+        exact = got.to_pandas(ignore_metadata=True, types_mapper=pd.ArrowDtype)
+        assert exact["value"][0] == nest(LONG)
+    for maps in ([LONG], [1]), ([2], [None]), ([LONG, None], [1]):
+        assert len(whole(*maps).to_pandas()) == sum(map(len, maps))
 
 
 def test_one_maps_range_does_not_label_anothers_rows():

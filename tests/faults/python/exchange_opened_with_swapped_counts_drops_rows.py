@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """clients/python/README.md: each partition gets every map's piece once.
 
 Steps: a shuffle has 4 maps and 2 partitions. A reader opens it by its ID with the two counts swapped.
-Expected: an error, as for any other wrong count. The check compares only their product.
+Expected: an error, as for any other wrong count.
 With --control the reader says 2 maps and 2 partitions.
 """
 

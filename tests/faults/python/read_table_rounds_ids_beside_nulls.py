@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-# Expected to fail
 """clients/python/README.md: the table's "pandas types are widened too", so that no value changes.
 
 Steps: two maps write tables from pandas. The first has the ID 2**60 + 1, and the second a null and a 1.
 By default both columns are of objects, so the pieces' metadata is equal. With --index the IDs are the index, `int64`
 and `Int64`. With --list they are in lists. The reader calls `to_pandas` on its partition.
-Expected: the ID that the first map's own table gives.
+Expected: the ID that the first map's own table gives. For an index or lists, `to_pandas` may first say how to get it.
 With --control the second map has no null.
 """
 
@@ -32,7 +31,12 @@ tables = [
 
 
 def first(table):
-    value = table.to_pandas().reset_index()["id"][0]
+    try:
+        frame = table.to_pandas()
+    except TypeError as error:
+        assert {"--index", "--list"} & set(sys.argv) and "types_mapper" in str(error)
+        frame = table.to_pandas(ignore_metadata=True, types_mapper=pd.ArrowDtype)
+    value = frame.reset_index()["id"][0]
     return int(value[0] if "--list" in sys.argv else value)
 
 

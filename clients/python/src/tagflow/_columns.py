@@ -38,7 +38,7 @@ def _whole(tables: list[pa.Table]) -> pa.Table:
     if not (is_alike and all(first.metadata == it.schema.metadata for it in tables)):
         table = _pandas.described(table, tables)
     _exact.check_types(table.schema)
-    return _order.in_one_order(table)
+    return _pandas.never_rounding(_order.in_one_order(table))
 
 
 def _width(table: pa.Table) -> int:

@@ -31,6 +31,7 @@ from ._refusals import (
     BadManifestError,
     ConflictError,
     DrainingError,
+    NotFoundError,
     SealedError,
     SourceForbiddenError,
 )
@@ -108,6 +109,7 @@ class Exchange:
         self._spool: Spool | None = None
         self._schema: pa.Schema | None = None
         self._parked_at: dict[int, _lost.Parking] = {}
+        self._is_counted = False
         self._held = ExitStack()
         deadline = Deadline(timeout)
         if hosts is None:
@@ -402,11 +404,7 @@ class Exchange:
         flows = [FlowRange(partition, batch=number) for number in range(self.maps)]
         client, deadline = self._client, Deadline(timeout)
         with refetching(client, self.coflow, partition, self.maps, deadline) as status:
-            if status.flows != self.maps * self.partitions:
-                raise ValueError(
-                    f"the shuffle has {status.flows} pieces, and was opened here with "
-                    f"{self.maps} maps and {self.partitions} partitions"
-                )
+            self._check_counts(status, deadline)
             return client.read_many_into(
                 self.coflow,
                 *flows,
@@ -414,6 +412,26 @@ class Exchange:
                 anywhere=True,
                 timeout=deadline.left,
             )
+
+    def _check_counts(self, verdict: Status, deadline: Deadline) -> None:
+        """With the right product, too many maps fail the read itself, and too few leave a next one."""
+        if self._is_counted:
+            return
+        found = f"{verdict.flows} pieces"
+        if verdict.flows == self.maps * self.partitions:
+            client, left = self._client, deadline.left
+            try:
+                client.read(
+                    self.coflow, 0, batch=self.maps, anywhere=True, timeout=left
+                )
+            except NotFoundError:
+                self._is_counted = True
+                return
+            found = "more maps"
+        raise ValueError(
+            f"the shuffle has {found}, and was opened here with "
+            f"{self.maps} maps and {self.partitions} partitions"
+        )
 
     def _unless_failed(self, deadline: Deadline, wait: float = 0.0) -> Status:
         status = self._client.status(self.coflow, wait=wait, timeout=deadline.left)

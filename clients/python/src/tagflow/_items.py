@@ -14,52 +14,69 @@ T = TypeVar("T")
 
 
 class _Steps:
-    """A `with` block around each step."""
+    """A step counts as cut short until it has ended, so no handler has to run for that.
 
-    def __init__(self) -> None:
-        # Not the error itself, whose traceback would keep the read alive.
-        self._failure: str | None = None
+    A signal's handler can raise at any call. So a step makes none once it has cleared the mark.
+    """
 
-    def __enter__(self) -> None:
-        pass
+    # Not the error itself, whose traceback would keep the read alive.
+    _cut_by: str | None = None
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind in (StopIteration, StopAsyncIteration):
-            if self._failure:
-                raise TagflowError(
-                    f"{self._failure} has cut this iteration short: start it again"
-                ) from None
-        elif kind and kind is not GeneratorExit:
-            self._failure = self._failure or kind.__name__
+    def _begin(self) -> None:
+        if self._cut_by:
+            raise TagflowError(
+                f"{self._cut_by} has cut this iteration short: start it again"
+            )
+        self._cut_by = "an exception"
+
+    def _note(self, error: BaseException) -> None:
+        has_ended = isinstance(error, StopIteration | StopAsyncIteration)
+        self._cut_by = None if has_ended else type(error).__name__
 
 
-class Items(Generator[T, None, None]):
+class Items(_Steps, Generator[T, None, None]):
     def __init__(self, items: Generator[T, None, None]) -> None:
-        self._items, self._step = items, _Steps()
+        self._items = items
 
-    def send(self, value: None) -> T:
-        with self._step:
-            return self._items.send(value)
+    def send(self, value: None = None) -> T:
+        self._begin()
+        try:
+            item = self._items.send(value)
+        except BaseException as error:
+            self._note(error)
+            raise
+        self._cut_by = None
+        return item
+
+    __next__ = send
 
     def throw(self, *error: Any) -> T:
-        with self._step:
-            return self._items.throw(*error)
+        self._cut_by = self._cut_by or "an exception"
+        return self._items.throw(*error)
 
     def close(self) -> None:
         self._items.close()
 
 
-class AsyncItems(AsyncGenerator[T, None]):
+class AsyncItems(_Steps, AsyncGenerator[T, None]):
     def __init__(self, items: AsyncGenerator[T, None]) -> None:
-        self._items, self._step = items, _Steps()
+        self._items = items
 
-    async def asend(self, value: None) -> T:
-        with self._step:
-            return await self._items.asend(value)
+    async def asend(self, value: None = None) -> T:
+        self._begin()
+        try:
+            item = await self._items.asend(value)
+        except BaseException as error:
+            self._note(error)
+            raise
+        self._cut_by = None
+        return item
+
+    __anext__ = asend
 
     async def athrow(self, *error: Any) -> T:
-        with self._step:
-            return await self._items.athrow(*error)
+        self._cut_by = self._cut_by or "an exception"
+        return await self._items.athrow(*error)
 
     async def aclose(self) -> None:
         await self._items.aclose()

@@ -5,6 +5,7 @@ So a joined table must not keep the first piece's, which could round or drop a l
 
 import json
 import re
+from collections.abc import Iterator
 from typing import Any
 
 import pyarrow as pa  # type: ignore[import-untyped]
@@ -14,6 +15,11 @@ from ._casts import fits_float
 
 _Entry = dict[str, Any]
 _MASKED = re.compile(r"(U?Int|Float)\d+|boolean")
+# In the place of a type's name, which pandas then quotes in a TypeError.
+_REFUSAL = (
+    "floats would round the integers of {}: "
+    "give to_pandas ignore_metadata=True and types_mapper=pandas.ArrowDtype"
+)
 
 
 def described(table: pa.Table, pieces: list[pa.Table]) -> pa.Table:
@@ -40,6 +46,61 @@ def described(table: pa.Table, pieces: list[pa.Table]) -> pa.Table:
         whole["index_columns"] = [
             it for it in whole["index_columns"] if not _is_range(it)
         ]
+    return _with_metadata(table, whole)
+
+
+def never_rounding(table: pa.Table) -> pa.Table:
+    """`to_pandas` makes floats of integers beside a null, which may be another piece's.
+
+    pandas has a type for a column of both. For an index or a nested type, `to_pandas` is made to raise.
+    """
+    if b"pandas" not in (table.schema.metadata or {}):
+        return table
+    at_risk = {
+        name: values
+        for name, values in zip(table.column_names, table.columns)
+        if any(it.null_count and _is_long(it) for it in _integers(values))
+    }
+    if not at_risk:
+        return table
+    whole = table.schema.pandas_metadata
+    for entry in whole["columns"]:
+        if (values := at_risk.get(name := _name(entry))) is None:
+            continue
+        if types.is_integer(values.type) and name not in whole["index_columns"]:
+            if not entry["numpy_type"].endswith("[pyarrow]"):
+                entry["numpy_type"] = _masked(values.type)
+        elif any(map(_spoils_a_piece, _integers(values))):
+            entry["numpy_type"] = _REFUSAL.format(name)
+    return _with_metadata(table, whole)
+
+
+def _integers(values: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
+    """Those of 64 bits, at any depth, with a chunk for each of the column's."""
+    kind, chunks = values.type, values.chunks
+    if kind in (pa.int64(), pa.uint64()):
+        yield values
+    elif types.is_struct(kind):
+        for number, field in enumerate(kind):
+            inner = [it.field(number) for it in chunks]
+            yield from _integers(pa.chunked_array(inner, field.type))
+    elif kind.num_fields == 1 and chunks and hasattr(chunks[0], "flatten"):
+        inner = [it.values if types.is_map(kind) else it.flatten() for it in chunks]
+        yield from _integers(pa.chunked_array(inner))
+
+
+def _is_long(values: pa.Array | pa.ChunkedArray) -> bool:
+    return not fits_float(values, pa.float64())
+
+
+def _spoils_a_piece(values: pa.ChunkedArray) -> bool:
+    """Whether the nulls of some chunks would round the integers of one that has none."""
+    return bool(values.null_count) and any(
+        _is_long(it) for it in values.chunks if not it.null_count
+    )
+
+
+def _with_metadata(table: pa.Table, whole: _Entry) -> pa.Table:
     metadata = (table.schema.metadata or {}) | {b"pandas": json.dumps(whole)}
     return table.replace_schema_metadata(metadata)
 
@@ -69,12 +130,9 @@ def _entry(
     if fitting:
         entry = max(fitting, key=lambda it: it["numpy_type"].endswith("[pyarrow]"))
     if (masked := _masked(kind)) and not entry["numpy_type"].endswith("[pyarrow]"):
-        would_round = values.null_count and not fits_float(values, pa.float64())
         if any(it.endswith("[pyarrow]") and it != "null[pyarrow]" for it in names):
             entry = entry | {"numpy_type": f"{kind}[pyarrow]"}
-        elif any(map(_MASKED.fullmatch, names)) or (
-            types.is_integer(kind) and would_round
-        ):
+        elif any(map(_MASKED.fullmatch, names)):
             entry = entry | {"numpy_type": masked}
     return entry | {"name": first["name"], "field_name": _name(first)}
 

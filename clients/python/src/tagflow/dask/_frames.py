@@ -4,6 +4,7 @@ A piece has a field for each column, named by its place in `meta`, and then one 
 A field has the column as an Arrow array, or else as a pickle in its first row.
 """
 
+import functools
 import itertools
 from typing import Any
 
@@ -19,7 +20,7 @@ from ._pickles import Pickles
 _LEVEL = "index"
 # In a field's metadata: it is pickled, or it has this type and not that of `meta`.
 _PICKLED, _TYPE = b"pickled", b"type"
-# In the schema's: the index's names, and the frame's `attrs`.
+# In the schema's: the index's names, whether it is a MultiIndex, and the frame's `attrs`.
 _LABELS = b"labels"
 
 
@@ -58,7 +59,8 @@ def split(
             array, told = _pickled(values, order, cuts, pickles), {_PICKLED: b""}
         fields.append(pa.field(name, array.type, metadata=told))
         columns.append(array)
-    labels = {_LABELS: pickles.dump((list(frame.index.names), frame.attrs))}
+    is_multi = isinstance(frame.index, pd.MultiIndex)
+    labels = {_LABELS: pickles.dump((list(frame.index.names), is_multi, frame.attrs))}
     table = pa.Table.from_arrays(columns, schema=pa.schema(fields, labels))
     return list(map(table.slice, *cuts)), _pickles.as_row(apart) if apart else None
 
@@ -115,9 +117,9 @@ def to_frame(
                 parts = _unpacked(field, values, kinds[place], pickles)
                 columns.setdefault(place, []).extend(parts)
     whole = {n: join(meta.columns[n], it, kinds[n]) for n, it in columns.items()}
-    signed = dict.fromkeys(it.schema.metadata[_LABELS] for it in runs)
-    names, attrs = zip(*map(pickles.load, signed))
-    index = _index(indexes, names)
+    load = functools.cache(pickles.load)
+    names, are_multi, attrs = zip(*(load(it.schema.metadata[_LABELS]) for it in runs))
+    index = _index(indexes, names, are_multi)
     frame = pd.DataFrame(whole, pd.RangeIndex(len(index)), copy=False)
     frame.index, frame.columns = index, meta.columns.take(list(whole))
     frame.attrs = attrs[0]
@@ -149,23 +151,28 @@ def _unpacked(
     ]
 
 
-def _index(indexes: list[list[pd.Series]], names: tuple[list[Any], ...]) -> pd.Index:
+def _index(
+    indexes: list[list[pd.Series]],
+    names: tuple[list[Any], ...],
+    are_multi: tuple[bool, ...],
+) -> pd.Index:
     """As in `pandas.concat`, a level keeps its name only if all maps agree on it."""
-    if len(set(map(len, indexes))) > 1:
-        flat = (
-            _arrays.series(_joined([it], None).to_flat_index().array) for it in indexes
-        )
-        return _joined([[it] for it in flat], None)
+    if len(set(zip(map(len, indexes), are_multi))) > 1:
+        own = (_joined([it], None, multi) for it, multi in zip(indexes, are_multi))
+        flat = [[_arrays.series(it.to_flat_index().array)] for it in own]
+        return _joined(flat, None, False)
     agreed = [it[0] if len(set(it)) == 1 else None for it in zip(*names)]
-    return _joined(indexes, agreed)
+    return _joined(indexes, agreed, are_multi[0])
 
 
-def _joined(indexes: list[list[pd.Series]], names: list[Any] | None) -> pd.Index:
+def _joined(
+    indexes: list[list[pd.Series]], names: list[Any] | None, is_multi: bool
+) -> pd.Index:
     levels = []
     for name, parts in zip(names or itertools.repeat(None), zip(*indexes)):
         values = join(name, list(parts), None)
         levels.append(pd.Index(values, values.dtype, tupleize_cols=False).rename(name))
-    if not levels[1:]:
+    if not is_multi:
         return levels[0]
     index = pd.MultiIndex.from_arrays(levels)
     for level, codes in zip(levels, index.codes):

@@ -5,6 +5,7 @@ It gets the common type of its parts and of `meta`, as on stock Dask, if that ha
 
 import datetime
 from contextlib import suppress
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -18,6 +19,7 @@ from ._arrays import from_arrow, is_listed, is_same, series
 _OBJECT = np.dtype(object)
 _BLANK = (_OBJECT, pd.ArrowDtype(pa.null()))
 _NUMBERS = {int, float, *(np.dtype(it).type for it in "bhilqBHILQefd")}
+_NOT_NULL = (Decimal, complex, np.complexfloating)
 _TIMES = {datetime.datetime, pd.Timestamp}
 # What pandas and Arrow raise for a value that does not fit a type.
 _MISFITS = (ValueError, TypeError, OverflowError, NotImplementedError)
@@ -37,13 +39,21 @@ def join(name: object, parts: list[pd.Series], wanted: Any) -> pd.Series:
     elif all(is_same(first, it) for it in others):
         return _concat(parts)
     if not is_arrow and not is_same(wanted, _OBJECT):
-        nulls = [it.isna().to_numpy() for it in parts]
+        nulls = list(map(_nulls, parts))
         is_null = np.concatenate(nulls)
         present = [it[~null] for it, null in zip(parts, nulls)]
         if (whole := _typed(name, present, wanted, bool(is_null.any()))) is not None:
             with suppress(*_MISFITS):
                 return _with_nulls(whole, is_null)
     return series(np.concatenate([_objects(it) for it in parts]))
+
+
+def _nulls(part: pd.Series) -> Any:
+    """pandas also takes a decimal or complex NaN for a null, which another type's would replace."""
+    is_null = part.isna().to_numpy(copy=True)
+    if part.dtype.kind == "c" or part.dtype == _OBJECT:
+        is_null[is_null] = [not isinstance(it, _NOT_NULL) for it in part[is_null]]
+    return is_null
 
 
 def _is_coded(dtype: Any) -> bool:
