@@ -16,6 +16,7 @@ mod leftovers;
 mod network;
 mod promises;
 mod refetches;
+mod replays;
 mod restored;
 mod stories;
 mod versions;

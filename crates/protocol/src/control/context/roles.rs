@@ -25,6 +25,10 @@ impl Context {
         self.lag.has_lost_state && !self.lag.roles.is_newcomer
     }
 
+    pub fn is_newcomer(&self) -> bool {
+        self.lag.roles.is_newcomer
+    }
+
     pub fn note_newcomer(&mut self) {
         (self.lag.roles.is_newcomer, self.lag.roles.doubt) = (true, None);
     }

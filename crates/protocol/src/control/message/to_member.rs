@@ -4,9 +4,9 @@ use minicbor::{Decode, Encode};
 
 use super::{Departure, Excuse, Supply};
 use crate::codec;
-use crate::control::record::Reading;
 use crate::control::record::fates::Fates;
 use crate::control::record::sums::{ContentSum, SourceSum};
+use crate::control::record::{Date, Reading};
 use crate::control::register::Ballot;
 use crate::control::shares::Part;
 use crate::request::{Error, Verdict};
@@ -191,6 +191,9 @@ pub struct Brief {
     /// See [`Leases::permit_ms`](crate::control::record::Leases::permit_ms).
     #[n(19)]
     pub permit_ms: Option<u64>,
+    /// When it was made, unless it is sent `again`. No earlier boot had it if this one began before then.
+    #[n(21)]
+    pub dealt: Option<Date>,
 }
 
 /// What the [holdings](crate::control::record::holdings) make of a member.

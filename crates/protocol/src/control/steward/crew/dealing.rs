@@ -423,6 +423,7 @@ impl Crew {
             decision: member.decision(record),
             again,
             replayed: false,
+            dealt: (!again).then(|| cx.date()),
             sealed: record.sealed,
             is_in_debt: member.is_in_debt,
             sums: hand.sums,

@@ -172,6 +172,7 @@ impl Crew {
             decision,
             again: true,
             replayed: false,
+            dealt: None,
             read: Vec::new(),
             sealed: true,
             is_in_debt: false,
