@@ -1,6 +1,7 @@
-//! What does not hold up or end a transient steward's draft.
+//! Who leads a coflow of many hosts, and what does not hold up or end its draft.
 
 use tagflow_protocol::control::membership::Change;
+use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::Response;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
@@ -18,7 +19,7 @@ fn with_transient_hosts(count: HostId) -> Cluster {
     };
     cluster.propose_all(Vec::from_iter(hosts.clone().map(join)));
     cluster.list = (0..hosts.end).collect();
-    hosts.for_each(|host| cluster.boot(host));
+    hosts.take(41).for_each(|host| cluster.boot(host));
     cluster.sleep(2 * SECOND);
     cluster
 }
@@ -67,4 +68,78 @@ fn a_first_boot_doubts_no_share_however_young_it_is() {
     cluster.boot(STABLE + 1);
     cluster.on(STABLE + 1, |host, _| host.handle_first_start());
     assert!(sends_after_a_lost_share(&mut cluster, 50 * MILLISECOND));
+}
+
+fn stewards(cluster: &Cluster) -> Vec<HostId> {
+    let hosts = cluster.hosts.iter();
+    Vec::from_iter(hosts.filter_map(|(&id, it)| (it.stats().coflows_stewarded > 0).then_some(id)))
+}
+
+fn from_senders(count: HostId, receivers: &[HostId]) -> Batch {
+    shuffle(&Vec::from_iter(STABLE + 1..=STABLE + count), receivers)
+}
+
+#[test]
+fn a_transient_host_leaves_a_submission_to_a_keeper_only_if_it_would_have_to_greet_many_members() {
+    for (transient, senders, is_left) in [(300, 40, true), (300, 30, false), (200, 40, false)] {
+        let mut cluster = with_transient_hosts(transient);
+        let id = cluster.submit(STABLE, from_senders(senders, &[0, 1]));
+        completes(&mut cluster, id);
+        let stewards = stewards(&cluster);
+        assert_eq!((stewards.len(), stewards[0] < STABLE), (1, is_left));
+    }
+}
+
+#[test]
+fn a_wide_submission_waits_for_no_dead_keeper() {
+    for dead in 0..STABLE {
+        let mut cluster = with_transient_hosts(300);
+        cluster.kill(dead);
+        let began = cluster.now;
+        cluster.submit(STABLE, from_senders(40, &[(dead + 1) % STABLE]));
+        assert!(cluster.now - began < SECOND / 10);
+        assert!(stewards(&cluster)[0] < STABLE);
+    }
+}
+
+#[test]
+fn a_wide_submission_waits_for_the_keeper_that_has_it_and_outlives_that() {
+    for dies in [false, true] {
+        let mut cluster = with_transient_hosts(300);
+        let (id, receiver) = (cluster.id(), STABLE + 1);
+        let request = cluster.start(STABLE, id, whole(from_senders(40, &[receiver])));
+        while stewards(&cluster).is_empty() {
+            assert!(cluster.step(Nanos::MAX));
+        }
+        let first = stewards(&cluster)[0];
+        cut_off(&mut cluster, first);
+        cluster.sleep(SECOND / 2);
+        match dies {
+            true => cluster.kill(first),
+            false => cluster.network.cuts.clear(),
+        }
+        assert!(matches!(cluster.finish(request), Response::Status(_)));
+        completes(&mut cluster, id);
+        assert_eq!(stewards(&cluster) == [first], !dies);
+        assert!(dies || flows_received(&cluster, receiver) == 40);
+    }
+}
+
+#[test]
+fn a_member_that_hears_its_steward_again_asks_for_nothing() {
+    let mut cluster = with_transient_hosts(3);
+    let [steward, sender, receiver] = [0, 1, 2].map(|it| STABLE + it);
+    cluster.hung.insert(sender);
+    let id = cluster.submit_unbound(steward, shuffle(&[sender], &[receiver]));
+    // Its next probe is due within 5 s, and it would ask 4 s after that.
+    cut_off(&mut cluster, receiver);
+    while cluster.hosts[&receiver].stats().peers_silent == 0 {
+        assert!(cluster.step(Nanos::MAX));
+    }
+    cluster.sleep(SECOND);
+    cluster.network.cuts.clear();
+    cluster.datagrams.clear();
+    cluster.sleep(4 * SECOND);
+    let names_it = |it: &Vec<u8>| it.windows(id.0.len()).any(|it| it == id.0);
+    assert!(!cluster.datagrams.iter().any(names_it));
 }

@@ -20,4 +20,14 @@ impl Chain {
             stable
         }
     }
+
+    /// How many of these hosts are companions of every stable host, and not of this one.
+    pub fn strangers_to(&self, host: HostId, others: impl Iterator<Item = HostId>) -> usize {
+        let own = self.companions_of(host);
+        let is_stranger = |&it: &HostId| it != host && own.binary_search(&it).is_err();
+        match own.is_empty() || own.len() == self.active().len() {
+            true => 0,
+            false => others.filter(is_stranger).count(),
+        }
+    }
 }

@@ -18,10 +18,12 @@ pub(super) mod presence;
 mod reads;
 mod roles;
 mod routing;
+mod wide;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::holds::{HoldId, Holds};
+use self::wide::Leader;
 use super::Control;
 use super::context::{Clients, Context};
 use super::link::Watch;
@@ -58,6 +60,7 @@ struct Pending {
     op: Op,
     /// Until the call is first sent.
     cut: Option<Box<Cut>>,
+    leader: Leader,
     origin: Origin,
     /// The trouble that a waiter knows of, if it wants to hear of any other.
     watch: Option<Troubles>,
@@ -116,6 +119,8 @@ pub struct Front {
     calls: BTreeMap<u64, Box<Pending>>,
     /// The numbers of each coflow's `calls`.
     numbers: BTreeSet<(CoflowId, u64)>,
+    /// Those that have yet to be sent, since no keeper has answered.
+    leaderless: BTreeSet<u64>,
     /// Whose `calls` they are.
     callers: Holders,
     /// The bytes of manifests that were taken although the links are backlogged.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::wide::Leader;
 use super::{Origin, Pending};
 use crate::control::Control;
 use crate::control::context::{Clients, Context, Timer};
@@ -40,7 +41,9 @@ impl Control {
         let waits = matches!(origin, Origin::Waiter(_, until) if self.cx.now() < until);
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
+        let leader = self.leader_for(id, &op, cut.as_deref());
         let mut pending = Pending {
+            leader,
             leaves_at: (caller.wait_ms).map(|ms| self.cx.now() + ms * MILLISECOND),
             may_outrun_issue: matches!(op, Op::Submit { .. }) && id.is_issued(),
             id,
@@ -64,7 +67,10 @@ impl Control {
         };
         pending.renew_deadline(&self.cx);
         self.front.insert(self.front.last_call, Box::new(pending));
-        self.send_call(self.front.last_call);
+        match leader {
+            Leader::FirstToAnswer => self.seek_leader(id, self.front.last_call),
+            _ => self.send_call(self.front.last_call),
+        }
     }
 
     /// Picks the host that is most likely to be the steward, or to know who is.
@@ -79,6 +85,8 @@ impl Control {
             (cx.host(), Route::Steward)
         } else if let Some(term) = via {
             (term.host, Route::Steward)
+        } else if let (Leader::Keeper(host), 0) = (call.leader, call.hops) {
+            (host, Route::Keeper { avoid })
         } else if submits || promised.is_some() {
             (cx.host(), Route::Keeper { avoid })
         } else {
@@ -99,10 +107,13 @@ impl Control {
         let Some(call) = self.front.calls.get_mut(&number) else {
             return;
         };
+        self.front.leaderless.remove(&number);
         self.cx
             .rewatch(call.target.replace(target), Some(target), call.closeness());
         // Any keeper will do, so one that may be dead is not waited for.
-        let choice = route != Route::Steward && target != self.cx.host();
+        let choice = route != Route::Steward
+            && target != self.cx.host()
+            && call.leader != Leader::Keeper(target);
         let review = choice.then(|| self.cx.now() + self.cx.link().doubt_time());
         let at = review.map_or(call.deadline, |at| at.min(call.deadline));
         self.cx.set_timer(Timer::Call(number), at);
@@ -331,6 +342,7 @@ impl Control {
     pub(super) fn take_call(&mut self, number: u64) -> Option<Box<Pending>> {
         let call = self.front.calls.remove(&number)?;
         self.front.numbers.remove(&(call.id, number));
+        self.front.leaderless.remove(&number);
         self.front.callers.remove(&call.caller.tenant, 1);
         if let Some(bytes) = call.op.large_manifest() {
             self.front.manifests.remove(&call.caller.tenant, bytes);

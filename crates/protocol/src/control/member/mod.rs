@@ -250,7 +250,7 @@ impl Members {
     ) {
         let adrift =
             |cx: &Context, member: &Member| member.tie.leader().is_some_and(|term| over(cx, term));
-        self.each(cx, net, adrift, |member, cx| member.lose_steward(cx));
+        self.each(cx, net, adrift, |member, cx| member.lose_steward(cx, true));
     }
 
     /// The peer restarted, or messages to or from it were lost.
@@ -262,7 +262,9 @@ impl Members {
     pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, term: Ballot) {
         let served = self.of(id).filter(|member| member.term() == Some(term));
         for ticket in served.map(|member| member.ticket).collect::<Vec<_>>() {
-            self.with(cx, net, ticket, |member, cx, _, _| member.lose_steward(cx));
+            self.with(cx, net, ticket, |member, cx, _, _| {
+                member.lose_steward(cx, false)
+            });
         }
     }
 

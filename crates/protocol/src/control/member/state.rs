@@ -1,10 +1,10 @@
 //! The states of a member. It is in one of each kind, and they change independently.
 
-use crate::Nanos;
 use crate::control::register::Ballot;
 use crate::request::{Error, Verdict};
+use crate::{HostId, Nanos};
 
-/// Whose orders it takes. Any share leads to `Led`, and nothing leads back to `Unbriefed`.
+/// Whose orders it takes. Any share leads to `Led`, as does the end of a silence, and nothing leads back to `Unbriefed`.
 #[derive(Clone, Copy)]
 pub enum Tie {
     /// It has had no share in this boot, and does nothing but ask for one.
@@ -16,6 +16,8 @@ pub enum Tie {
     Adrift {
         term: Ballot,
         ask_at: Nanos,
+        /// Its steward's silence is the only sign of that, and it has yet to ask.
+        for_silence: bool,
     },
 }
 
@@ -44,21 +46,45 @@ impl Tie {
         self.ask_at().is_some()
     }
 
-    pub fn loosen(&mut self, ask_at: Nanos) {
-        if let Self::Led(term) = *self {
-            *self = Self::Adrift { term, ask_at };
+    pub fn loosen(&mut self, ask_at: Nanos, for_silence: bool) {
+        match self {
+            &mut Self::Led(term) => {
+                *self = Self::Adrift {
+                    term,
+                    ask_at,
+                    for_silence,
+                }
+            }
+            Self::Adrift {
+                for_silence: it, ..
+            } => *it &= for_silence,
+            Self::Unbriefed { .. } => {}
+        }
+    }
+
+    /// A link loses nothing unannounced, so a silence that is over has changed nothing.
+    pub fn tighten(&mut self, is_heard: impl Fn(HostId) -> bool) {
+        if let Self::Adrift {
+            term,
+            for_silence: true,
+            ..
+        } = *self
+            && is_heard(term.host)
+        {
+            *self = Self::Led(term);
         }
     }
 
     /// Asks for a share by then, unless one comes first.
     pub fn seek(&mut self, by: Nanos) {
-        self.loosen(by);
+        self.loosen(by, false);
         self.postpone(self.ask_at().map_or(by, |at| at.min(by)));
     }
 
     pub fn postpone(&mut self, until: Nanos) {
         if let Self::Unbriefed { ask_at } | Self::Adrift { ask_at, .. } = self {
             *ask_at = until;
+            self.loosen(until, false);
         }
     }
 }

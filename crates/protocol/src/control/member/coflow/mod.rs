@@ -324,13 +324,15 @@ impl Member {
     }
 
     /// The steward seems to be gone. A keeper that takes over will call; if none does, ask.
-    pub fn lose_steward(&mut self, cx: &Context) {
-        self.tie.loosen(cx.now() + 3 * cx.link().patience());
+    pub fn lose_steward(&mut self, cx: &Context, for_silence: bool) {
+        // Only a share ends an excuse, which a later term may not know of.
+        let for_silence = for_silence && self.excuse.is_none();
+        (self.tie).loosen(cx.now() + 3 * cx.link().patience(), for_silence);
     }
 
     pub fn miss_orders(&mut self, cx: &Context) {
         self.orders = self.orders.max(Orders::Broken);
-        self.lose_steward(cx);
+        self.lose_steward(cx, false);
     }
 
     /// Returns whether it is time to ask for a steward.
@@ -360,6 +362,8 @@ impl Member {
             self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
             net.ask(self.ticket, Question::Check);
         }
+        // A steward that was only busy must not have to deal thousands of shares again.
+        self.tie.tighten(|host| !cx.link().is_suspect(host));
         let rejoin = self.tie.ask_at().is_some_and(|at| at <= cx.now());
         if rejoin {
             self.tie
