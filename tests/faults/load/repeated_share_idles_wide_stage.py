@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """The links of a wide stage do not idle while its senders have their shares.
 
 The senders have just joined. The first datagram with a share is lost on its way to a tenth of them, and comes again
 within milliseconds. One receiver is paused, so the admission comes late, as it does from a busy steward.
 The other receivers should not wait for that. The control lets the hosts run for twice the host timeout first.
+With `--restart` those senders have been restarted, so they cannot know that no earlier boot had the share.
 """
 
 import asyncio
 import signal
 import subprocess
+import sys
 import time
 
 from rig import finish, new_id
@@ -38,6 +39,11 @@ async def main(c):
     # The first stage makes the sessions for the data, from another steward.
     manifest, rows = c.shuffle(senders, receivers, 10_000)
     assert code(await c.decide(0, "/v1/coflows/" + new_id(), manifest)) == "complete"
+    for host in senders[:-1:10] if "--restart" in sys.argv else []:
+        c.daemons[host].kill()
+        c.daemons[host].wait()
+        c.launch(host)
+        c.await_health(host)
     await asyncio.sleep(2 * TIMEOUT_S + 1 if CONTROL else 2)
     steward, url = senders[-1], "/v1/coflows/" + new_id()
     lose_first_shares(c, steward, senders[:-1:10])
