@@ -10,7 +10,7 @@ use tagflow_protocol::*;
 use crate::cluster::*;
 use crate::content::{doubt_copies, find, read, unvouched};
 
-fn set_sources(cluster: &mut Cluster, versions: [Option<u64>; 2]) {
+pub fn set_sources(cluster: &mut Cluster, versions: [Option<u64>; 2]) {
     for (host, version) in [1, 3].into_iter().zip(versions) {
         cluster.files.insert(format!("data-{host}"), version);
     }
@@ -99,6 +99,8 @@ fn the_earlier_copy_is_known_though_the_numbers_have_wrapped() {
     // The other flow is lost, and comes back wrong at first.
     flows.retain(|other, _| other.with_copy(0) == key);
     set_sources(&mut cluster, [None, Some(1)]);
+    // Its flows would prove the first one by its source's sum.
+    cluster.replace(4);
     cluster.boot(2);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
     set_sources(&mut cluster, [None, Some(0)]);

@@ -17,7 +17,6 @@
 //! coflow. The other modules are its parts.
 
 mod boot;
-mod choice;
 mod coflow;
 mod content;
 mod copy_states;

@@ -200,11 +200,7 @@ impl Member {
         // Other places get flows only from a receiver that has had them.
         let is_only_place =
             self.failure().is_some() && self.derived_from.is_none() && self.content.first_hand;
-        let claims = Vec::from_iter(
-            flows
-                .iter()
-                .filter_map(|&it| Some((it, self.unproved_term(it)?))),
-        );
+        let claims = Vec::from_iter(flows.iter().flat_map(|&it| self.unproved_terms(it)));
         let claims = Some(claims).filter(|it| !it.is_empty());
         let is_known = is_only_place
             && claims.is_none()

@@ -86,7 +86,10 @@ impl Member {
 
     /// As a holder. It leaves out a flow that it must first read, until it is asked again.
     pub fn tell_terms(&mut self, cx: &mut Context, sender: HostId, flows: Vec<Run>) {
-        let (terms, _) = self.guess_terms(cx, flows);
+        let flows = Vec::from_iter(flows.into_iter().flat_map(Run::flows));
+        self.read_for_terms(cx, &flows);
+        let term = |flow| Some((flow, self.likeliest_term(flow)?));
+        let terms = Vec::from_iter(flows.into_iter().filter_map(term));
         if !terms.is_empty() {
             cx.tell_member(sender, self.coflow_ticket(), ToMember::SavedTerms(terms));
         }

@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Member;
 
 use crate::control::context::Context;
-use crate::control::member::choice::choice_that_makes;
 use crate::control::member::content::term;
 use crate::control::member::resources::Resources;
 use crate::control::message::ToSteward;
+use crate::control::record::choice::choice_that_makes;
 use crate::control::record::holdings::unprovable;
 use crate::control::record::sums::ContentSum;
 use crate::io::FlowCopy;
@@ -153,27 +153,34 @@ impl Member {
         }
     }
 
-    pub(super) fn unproved_term(&self, flow: FlowId) -> Option<Digest> {
-        let is_fixed = self.is_decided() || self.is_saved_batch(flow.batch);
-        (self.present_term(flow)).filter(|_| is_fixed && self.proved_term(flow).is_none())
+    pub(super) fn likeliest_term(&self, flow: FlowId) -> Option<Digest> {
+        self.proved_term(flow).or(self.present_term(flow))
     }
 
-    /// The terms that these flows seem to have. With false, it has begun to read others for their digests.
-    pub(super) fn guess_terms(
-        &mut self,
-        cx: &mut Context,
-        flows: Vec<Run>,
-    ) -> (Vec<(FlowId, Digest)>, bool) {
-        let (mut terms, mut is_ready) = (Vec::new(), self.term().is_some());
-        for flow in flows.into_iter().flat_map(Run::flows) {
-            if let Some(term) = self.proved_term(flow).or(self.present_term(flow)) {
-                terms.push((flow, term));
-            } else if let Some(copy) = self.copy_of(flow) {
-                self.reread(cx, flow, copy);
-                is_ready = false;
-            }
+    /// Every term that the flow may have, as far as this host can tell.
+    fn guesses(&self, flow: FlowId) -> impl Iterator<Item = (FlowId, Digest)> {
+        let terms =
+            (self.proved_term(flow)).map_or_else(|| self.possible_terms(flow), |it| vec![it]);
+        terms.into_iter().map(move |term| (flow, term))
+    }
+
+    /// The same, if only its siblings could tell which is right.
+    pub(super) fn unproved_terms(&self, flow: FlowId) -> impl Iterator<Item = (FlowId, Digest)> {
+        let is_fixed = self.is_decided() || self.is_saved_batch(flow.batch);
+        let is_open = is_fixed && self.proved_term(flow).is_none();
+        is_open.then(|| self.guesses(flow)).into_iter().flatten()
+    }
+
+    /// Reads the copies that count and have no digest. Returns whether there are any.
+    pub(super) fn read_for_terms(&mut self, cx: &mut Context, flows: &[FlowId]) -> bool {
+        let unread = flows
+            .iter()
+            .filter(|&&it| self.likeliest_term(it).is_none());
+        let unread = Vec::from_iter(unread.filter_map(|&it| Some((it, self.copy_of(it)?))));
+        for &(flow, copy) in &unread {
+            self.reread(cx, flow, copy);
         }
-        (terms, is_ready)
+        !unread.is_empty()
     }
 
     /// It does not answer while it reads a flow for its digest.
@@ -184,13 +191,14 @@ impl Member {
         question: u64,
         flows: Vec<Run>,
     ) {
-        if let (terms, true) = self.guess_terms(cx, flows) {
-            cx.tell_steward(
-                steward,
-                self.id,
-                ToSteward::Guesses(self.ticket, question, terms),
-            );
+        let mut flows = Vec::from_iter(flows.into_iter().flat_map(Run::flows));
+        if self.read_for_terms(cx, &flows) || self.term().is_none() {
+            return;
         }
+        let terms = Vec::from_iter(flows.iter().flat_map(|&it| self.guesses(it)));
+        flows.retain(|&it| self.right_term(it).is_some());
+        let guesses = ToSteward::Guesses(self.ticket, question, terms, Run::cover(flows));
+        cx.tell_steward(steward, self.id, guesses);
     }
 
     pub fn on_proved(
@@ -450,7 +458,7 @@ impl Member {
 
     /// Whether the flow's source is shown to be gone or changed. One that its siblings may yet prove is not.
     pub(super) fn has_spoilt_source(&self, flow: FlowId) -> bool {
-        let may_be_proved = self.unproved_term(flow).is_some()
+        let may_be_proved = self.unproved_terms(flow).next().is_some()
             && (self.awaits_search(flow) || self.want_of_proof(flow).is_some());
         self.seems_spoilt(flow) && !may_be_proved
     }

@@ -2,7 +2,8 @@
 //!
 //! Only a complete coflow has a sum for each receiver, and that is of no use while another flow of the lot is
 //! lost. But a source's sum is that of the flow and its *siblings*, whose holders can say what they have. Their words
-//! are only guesses, and the sum proves them all together.
+//! are only guesses, and the sum proves them all together. Any copy may be another version, so **a proof fails only
+//! if no choice among all the guesses makes the sum, and no holder that may know better is unheard.**
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +11,7 @@ use super::super::Crew;
 use super::standing::answers;
 use crate::control::context::Context;
 use crate::control::message::ToMember;
+use crate::control::record::choice::choice_that_makes;
 use crate::control::record::{Log, Reading, Record};
 use crate::control::shares::routes::{Plans, Routed};
 use crate::control::shares::sizes;
@@ -19,10 +21,12 @@ use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
 pub struct Proof {
     question: u64,
     sought: Vec<Run>,
-    claims: BTreeMap<FlowId, Digest>,
+    claims: BTreeSet<FlowId>,
     /// The flows of each claim's source, and its sum.
     sources: Vec<(Run, Digest)>,
-    heard: BTreeMap<FlowId, Digest>,
+    heard: BTreeMap<FlowId, Vec<Digest>>,
+    /// The siblings whose terms some holder knows.
+    known: BTreeSet<FlowId>,
     /// The holders that have yet to speak for these siblings.
     awaited: BTreeMap<(HostId, Ticket), Vec<FlowId>>,
     ask_at: Nanos,
@@ -36,28 +40,30 @@ impl Crew {
         (log, record): (&Log, &Record),
         seeker: (HostId, Ticket),
         (question, sought): (u64, Vec<Run>),
-        claims: Vec<Reading>,
+        guesses: Vec<Reading>,
     ) {
-        let claims = BTreeMap::from_iter(claims);
-        let sources = self.sources_with(log, record, &Vec::from_iter(claims.keys().copied()));
+        let claims = BTreeSet::from_iter(guesses.iter().map(|it| it.0));
+        let sources = self.sources_with(log, record, &Vec::from_iter(claims.iter().copied()));
         let siblings = sources.iter().flat_map(|it| it.0.flows());
-        let siblings = Run::cover(siblings.filter(|it| !claims.contains_key(it)));
+        let siblings = Run::cover(siblings.filter(|it| !claims.contains(it)));
         let mut awaited = BTreeMap::new();
         for (lot, flows) in self.sort_by_lot(log, &siblings) {
             for (holder, ticket) in self.holders_of(cx, record, lot) {
                 awaited.insert((holder.host, ticket), flows.clone());
             }
         }
-        let proof = Proof {
+        let mut proof = Proof {
             question,
             sought,
-            heard: claims.clone(),
+            heard: BTreeMap::new(),
+            known: BTreeSet::new(),
             claims,
             sources,
             awaited,
             ask_at: cx.now(),
             until: cx.now() + 4 * cx.link().patience(),
         };
+        proof.hear(guesses);
         self.holders_mut().proofs.insert(seeker, proof);
     }
 
@@ -110,16 +116,21 @@ impl Crew {
         }
     }
 
-    pub fn on_guesses(&mut self, holder: (HostId, Ticket), question: u64, terms: Vec<Reading>) {
+    pub fn on_guesses(
+        &mut self,
+        holder: (HostId, Ticket),
+        question: u64,
+        terms: Vec<Reading>,
+        known: &[Run],
+    ) {
         let mut proofs = self
             .holders
             .iter_mut()
             .flat_map(|it| it.proofs.values_mut());
         if let Some(proof) = proofs.find(|it| it.question == question) {
             proof.awaited.remove(&holder);
-            for (flow, term) in terms {
-                proof.heard.entry(flow).or_insert(term);
-            }
+            proof.known.extend(known.iter().flat_map(|it| it.flows()));
+            proof.hear(terms);
         }
     }
 
@@ -146,6 +157,15 @@ impl Crew {
 }
 
 impl Proof {
+    fn hear(&mut self, guesses: Vec<Reading>) {
+        for (flow, term) in guesses {
+            let terms = self.heard.entry(flow).or_default();
+            if !terms.contains(&term) {
+                terms.push(term);
+            }
+        }
+    }
+
     fn finding(&self, cx: &Context) -> ToMember {
         let (mut proved, mut unheard) = (Vec::new(), Vec::new());
         let mut owed = BTreeMap::<_, Vec<_>>::new();
@@ -153,9 +173,8 @@ impl Proof {
             (flows.iter()).for_each(|&it| owed.entry(it).or_default().push(host));
         }
         for &(source, sum) in &self.sources {
-            let claims = (source.flows()).filter_map(|it| Some((it, *self.claims.get(&it)?)));
-            let add = |sum: Digest, flow| Some(sum.plus(*self.heard.get(&flow)?));
-            let unknown = source.flows().filter(|it| !self.heard.contains_key(it));
+            let guesses = |flow| (flow, self.heard.get(&flow).cloned().unwrap_or_default());
+            let unknown = source.flows().filter(|it| !self.known.contains(it));
             // Any holder can speak for a flow, and the proof needs every flow.
             let best_for = |flow| {
                 owed.get(&flow)?
@@ -163,10 +182,13 @@ impl Proof {
                     .map(|&it| (cx.is_lost(it), it))
                     .min()
             };
-            if source.flows().try_fold(Digest::default(), add) == Some(sum) {
-                proved.extend(claims);
+            if let Some(terms) =
+                choice_that_makes(sum, &Vec::from_iter(source.flows().map(guesses)))
+            {
+                proved.extend(terms.into_iter().filter(|it| self.claims.contains(&it.0)));
             } else if let Some((is_lost, host)) = unknown.filter_map(best_for).max() {
-                unheard.extend(claims.map(|it| (it.0, host, is_lost)));
+                let claims = source.flows().filter(|it| self.claims.contains(it));
+                unheard.extend(claims.map(|it| (it, host, is_lost)));
             }
         }
         ToMember::Proved(proved, unheard)
