@@ -38,4 +38,4 @@ The walk was written first: four ways to get two versions, and then any three of
 - Those readings are not refused for memory, since their readers have no verdict to wait for. They are at most one for each flow.
 - A read of a failed coflow can now be resumed by its offset alone, which deletes two special cases.
 
-**Not closed.** A host that was told that it may stop, and then hears of the failure or of a new steward, has no standing hearing for a moment. A first read there then chooses its version and takes its leave back, which an operator who has had the word does not see.
+The last guard first rested on the gate's hearing, which a new steward lacks. It now rests on [the host's stored word](bugs/choice-takes-leave-back.md).

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::*;
@@ -349,4 +350,52 @@ fn a_host_whose_version_is_chosen_at_any_moment_of_its_drain_stays_until_it_is_c
         firsts.insert(served.is_some());
     }
     assert_eq!(firsts.len(), 2, "the pauses span the leave");
+}
+
+/// The old version's host has said that it may stop. Something befalls the steward, and a first read comes there after
+/// each of many pauses. The host is then switched off.
+fn read_after_the_word(befall: impl Fn(&mut Walk)) {
+    for pause in (0..40).map(|it| it * HOP).chain([SECOND, 5 * SECOND]) {
+        let mut walk = Walk::new(FormerReceiver);
+        walk.take(Drain(Old));
+        befall(&mut walk);
+        walk.w.c.sleep(pause);
+        walk.read(&[(R, false)], 10);
+        walk.take(SwitchOff(Old)).expect("it had the word");
+        assert_eq!(walk.check_end(), Ok(()), "{pause} ns");
+    }
+}
+
+#[test]
+fn a_new_steward_chooses_no_version_on_a_host_that_may_stop() {
+    read_after_the_word(|walk| walk.w.c.kill(STEWARD));
+}
+
+#[test]
+fn nor_does_one_that_hears_that_host_afresh() {
+    read_after_the_word(|walk| walk.w.c.boot(R));
+}
+
+#[test]
+fn nor_one_that_cannot_reach_the_host_that_stays() {
+    read_after_the_word(|walk| {
+        walk.take(Cut(New));
+        walk.drained.insert(R);
+    });
+}
+
+#[test]
+fn a_host_that_may_stop_serves_a_flow_that_only_it_is_left_with() {
+    for is_removed in [false, true] {
+        let mut walk = Walk::new(FormerReceiver);
+        walk.take(Drain(Old));
+        let new = walk.hosts[1];
+        walk.w.c.kill(new);
+        match is_removed {
+            true => walk.w.c.propose(Change::Destroyed(new)),
+            false => walk.w.c.replace(new),
+        }
+        walk.w.c.sleep(5 * SECOND);
+        assert_eq!(walk.read(&[(R, false)], 10), [Some(Ok(()))]);
+    }
 }

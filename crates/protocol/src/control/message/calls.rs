@@ -193,6 +193,9 @@ pub struct Readings {
     /// It knows of the failure, and so has read them back. Any place may ask that.
     #[n(3)]
     pub are_choices: bool,
+    /// Its host has said that it may stop.
+    #[n(4)]
+    pub may_stop: bool,
 }
 
 /// How much a host knows of a flow that a reader wants.

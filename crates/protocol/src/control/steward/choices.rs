@@ -2,7 +2,8 @@
 //!
 //! Such a coflow has no sums, and its places may disagree. So its [readings](super::readings) go on after the
 //! verdict, from any place. **The log's first reading of a flow is its version, and no place serves it without that.**
-//! Until someone reads, every version stays, since any may be the last.
+//! Until someone reads, every version stays, since any may be the last. For that reason **a host that has said
+//! that it may stop has its version chosen only if no other place is left with the flow, or one has the same bytes.**
 
 use std::collections::BTreeMap;
 
@@ -26,9 +27,15 @@ impl Steward {
     /// Answers a place's readings once the next write is chosen. Returns those that it must add to the log.
     pub(super) fn choose(
         &mut self,
+        cx: &Context,
         record: &Record,
         host: HostId,
-        Readings { ticket, flows, .. }: Readings,
+        Readings {
+            ticket,
+            flows,
+            may_stop,
+            ..
+        }: Readings,
     ) -> Result<Vec<Reading>, Error> {
         let is_listed = !record.has_dropped(host, ticket);
         let Some(crew) = self.crew.as_mut().filter(|_| is_listed) else {
@@ -42,24 +49,24 @@ impl Steward {
                 ..Choices::default()
             })
         });
-        let (mut new, mut known, mut elsewhere) = (Vec::new(), Vec::new(), Vec::new());
-        for (flow, own) in flows {
-            if let Some(&term) = choices.terms.get(&flow) {
-                known.push((flow, term));
-            } else if let Some(successor) = crew.successor_for((host, ticket), flow) {
-                // This place may go at any moment, and would take the chosen version with it.
-                elsewhere.push((flow, successor));
-            } else {
-                choices.terms.insert(flow, own);
-                new.push((flow, own));
-            }
-        }
+        let (mut known, mut new): (Vec<_>, Vec<_>) =
+            (flows.into_iter()).partition(|it| choices.terms.contains_key(&it.0));
+        (known.iter_mut()).for_each(|it| it.1 = choices.terms[&it.0]);
+        // This place may go at any moment, and would take the chosen version with it.
+        let unchosen = Vec::from_iter(new.iter().map(|it| it.0));
+        let elsewhere = crew.successors(cx, (log, record), (host, ticket), may_stop, unchosen)?;
+        new.retain(|it| !elsewhere.contains_key(&it.0));
+        choices.terms.extend(new.iter().copied());
         if !new.is_empty() {
             crew.await_choice((host, ticket));
         }
         known.extend(&new);
         choices.untold.extend(&new);
-        (choices.answers).push((host, ticket, ToMember::Chosen(known, elsewhere)));
+        (choices.answers).push((
+            host,
+            ticket,
+            ToMember::Chosen(known, Vec::from_iter(elsewhere)),
+        ));
         Ok(new)
     }
 

@@ -105,7 +105,7 @@ impl Steward {
             let taken = match held.hold {
                 _ if let Some(refusal) = &refusal => Err(refusal.clone()),
                 Hold::Readings(it) if has_failed && it.are_choices => {
-                    self.choose(&record, held.from, *it)
+                    self.choose(cx, &record, held.from, *it)
                 }
                 // It hears of the failure, and asks again if it must.
                 Hold::Readings(_) if has_failed => Ok(Vec::new()),

@@ -45,6 +45,7 @@ impl Member {
     /// A source may be its flow's last copy, until the steward says otherwise.
     pub fn needs_host(&self, cx: &Context) -> bool {
         if self.may_have_forgotten_flows
+            || self.awaits_choice()
             || (self.may_have_unreadable_copies() && self.doubt(cx).is_some())
         {
             return true;

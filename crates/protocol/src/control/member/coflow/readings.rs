@@ -19,7 +19,7 @@ use crate::control::shares::routes::wrong_host;
 use crate::io::FlowCopy;
 use crate::request::{Code, Location, Response};
 use crate::transport::Port;
-use crate::{Digest, FlowId, FlowMeta, HostId, Stamp};
+use crate::{Digest, FlowId, FlowMeta, HostId, Nanos, Stamp};
 
 #[derive(Default)]
 pub struct Read {
@@ -34,6 +34,8 @@ pub struct Read {
     read_back: BTreeSet<(FlowId, u8)>,
     /// The flows whose first readers have been sent to another host.
     elsewhere: BTreeSet<FlowId>,
+    /// Since when the steward has put its calls off, to hear the hosts that stay.
+    put_off_at: Option<Nanos>,
 }
 
 impl Read {
@@ -104,6 +106,12 @@ impl Member {
         if let Some(read) = &mut self.read {
             read.terms.retain(|_, it| it.1);
         }
+    }
+
+    /// Whether the register may be choosing one of its versions, so that no other will do in its place.
+    pub(super) fn awaits_choice(&self) -> bool {
+        let mut asked = self.read.iter().flat_map(|it| &it.asked);
+        asked.any(|it| it.are_choices && !it.may_stop)
     }
 
     pub(super) fn is_chosen_elsewhere(&self, flow: FlowId) -> bool {
@@ -231,6 +239,7 @@ impl Member {
             brief,
             flows,
             are_choices: !is_open,
+            may_stop: cx.may_stop,
         });
         let asked = read.asked.clone();
         // The steward must not go by an earlier sum once these bytes have been read.
@@ -254,9 +263,19 @@ impl Member {
         let Some(asked) = self.read.as_mut().and_then(|read| read.asked.take()) else {
             return;
         };
-        let mut next_at = cx.now();
+        let (mut next_at, put_off_at) =
+            (cx.now(), &mut self.read.get_or_insert_default().put_off_at);
+        let since = put_off_at.take().unwrap_or(cx.now());
+        let is_put_off = asked.may_stop
+            && cx.now() < since + 2 * cx.link().patience()
+            && matches!(&response, Response::Error(it) if it.code == Code::Unavailable);
+        *put_off_at = is_put_off.then_some(since);
         match response {
             _ if self.is_decided() && !self.is_contested() => {}
+            _ if is_put_off => {
+                next_at += cx.link().patience() / 10;
+                self.ask_again_for(cx, &asked);
+            }
             // The steward has said what it chose, unless it took them before the failure.
             Response::Status(_) if self.is_contested() => self.ask_again_for(cx, &asked),
             Response::Status(status) if status.verdict.is_none() => {

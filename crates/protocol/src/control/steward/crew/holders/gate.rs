@@ -188,19 +188,34 @@ impl Gate {
         all.map(|it| it.0.place.lot).collect()
     }
 
-    /// The witness on whose word the place has been let go with a flow, perhaps of another version.
-    pub fn successor_for(&self, place: (HostId, Ticket), flow: FlowId) -> Option<HostId> {
-        let granted = self.hearings.iter().filter(|(wish, it)| {
-            (wish.place.host, wish.place.ticket) == place
-                && it.is_granted
-                && it.cover.goes_by_names()
+    /// The witness on whose word the place has been let go with a flow, perhaps of another version. If its host
+    /// `may_stop`, that was so at some time, and any witness with the flow counts. The outer `None` says that none is heard.
+    pub fn successor_for(
+        &self,
+        place: (HostId, Ticket),
+        flow: FlowId,
+        may_stop: bool,
+    ) -> Option<Option<HostId>> {
+        let hearings = self.hearings.iter().filter(|(wish, it)| {
+            (wish.place.host, wish.place.ticket) == place && (it.is_granted || may_stop)
         });
-        granted.map(|it| it.1).find_map(|hearing| {
+        let answer = |(_, hearing): (_, &Hearing)| {
+            if !hearing.cover.goes_by_names() {
+                return Some(None);
+            }
             let mut needed = hearing.needed.iter().flatten();
             let (&lot, _) = needed.find(|it| it.1.binary_search(&flow).is_ok())?;
-            let mut witnesses = hearing.witnesses.iter().map(|it| it.question.place);
-            Some(witnesses.find(|it| it.lot == lot)?.host)
-        })
+            let mut witnesses = hearing.witnesses.iter();
+            let Witness { question, stage } = witnesses.find(|it| it.question.place.lot == lot)?;
+            let has_it = match stage {
+                Stage::Looking => return None,
+                Stage::Lacking => (question.answer.as_ref()?.saved.iter())
+                    .any(|run| run.flows().any(|it| it == flow)),
+                _ => true,
+            };
+            Some(has_it.then_some(question.place.host))
+        };
+        hearings.filter_map(answer).max()
     }
 
     /// What the first former receiver that waits for this lot has to give it.
