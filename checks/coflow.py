@@ -2,7 +2,16 @@
 
 from collections.abc import Iterator
 
-from .record import RATIONED, RATIONED_UNDER_LOAD, Call, Fault, Json, Record
+from .record import (
+    RATIONED,
+    RATIONED_UNDER_LOAD,
+    Call,
+    Fault,
+    Json,
+    Naming,
+    Record,
+    naming,
+)
 from .reroutes import rerouted
 from .sources import BRIEF_S, SMALL_BYTES, flows_of
 
@@ -213,12 +222,15 @@ class Coflow:
         sent = [flows_of(call.request) for call in self.tries("submit", "add")]
         return [flow for flows in sent + self.routes for flow in flows]
 
-    def unsummed_since(self) -> float:
-        """When the first call began that named a flow with no `crc32c`."""
+    def unsummed(self) -> list[Naming]:
+        """The calls that have named a flow with no `crc32c`."""
         named = [(call, flows_of(call.request)) for call in self.tries("submit", "add")]
         named += [(call, self.routed(call.batch)) for call in self.tries("reroute")]
-        starts = (c.start for c, flows in named for f in flows if "crc32c" not in f)
-        return min(starts, default=NEVER)
+        return [
+            naming([c for c in self.tries(call.op) if c.batch == call.batch], is_late)
+            for call, flows in named
+            for is_late in {f.get("late", False) for f in flows if "crc32c" not in f}
+        ]
 
     def rationed(self) -> bool:
         labels = {call.request.get("label") for call in self.tries("submit")}

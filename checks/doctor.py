@@ -10,9 +10,11 @@ from pathlib import Path
 from .coflow import NEVER, Coflow
 from .judge import COFLOW_RULES, JOINT_RULES, RECORD_RULES, coflows_of, judge
 from .record import (
+    NEVER_BOUND,
     QUOTA_BYTES,
     RATIONED,
     RATIONED_UNDER_LOAD,
+    UNWATCHED,
     UPGRADE,
     Call,
     Fault,
@@ -20,7 +22,7 @@ from .record import (
     read_record,
 )
 from .rules import NEVER_FITS
-from .sources import content, digest
+from .sources import content, digest, flows_of
 
 Forgery = Callable[[Record], object]
 
@@ -278,12 +280,27 @@ def older_release_blamed_for_a_later_batch(record: Record) -> None:
     coflow = plain(record, opened=True)
     stop = (coflow.born + min(call.start for call in coflow.tries("add"))) / 2
     record.faults = [Fault("down", [99], stop, stop, UPGRADE)]
-    failure = {
-        "code": "source_missing",
-        "message": "a release before 0.7.0 took its call",
-    }
+    failure = {"code": "source_missing", "message": NEVER_BOUND}
     for call in coflow.verdicts:
         call.answer |= {"state": "failed", "failure": failure}
+
+
+def upgrade_blamed_for_a_bound_source(record: Record) -> None:
+    coflow = plain(record)
+    for call in coflow.tries("submit"):
+        call.request = {k: v for k, v in call.request.items() if k != "shuffles"} | {
+            "flows": [it | {"late": False} for it in flows_of(call.request)]
+        }
+    stop = max(call.end for call in coflow.verdicts) + 1
+    for call in coflow.accepted:
+        call.answer.pop("failure", None)
+        call.answer["state"] = "running"
+    record.faults = [Fault("down", [99], stop, stop, UPGRADE)]
+    failure = {"code": "source_changed", "message": UNWATCHED}
+    for call in coflow.verdicts:
+        if call.op != "submit":
+            call.end = stop + 1
+            call.answer |= {"state": "failed", "failure": failure}
 
 
 def dead_host_awaited(record: Record) -> None:
@@ -442,6 +459,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         full_disk_elsewhere_blamed,
         failed_before_the_rewrite,
         older_release_blamed_for_a_later_batch,
+        upgrade_blamed_for_a_bound_source,
     ],
     "dead_hosts_are_given_up": [dead_host_awaited],
     "copies_stay_sound": [bad_copy_hidden],

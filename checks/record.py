@@ -3,6 +3,7 @@
 import json
 import threading
 from dataclasses import dataclass, field
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -69,6 +70,17 @@ class Call:
 
 # The `how` of the stop in which every host leaves an older release.
 UPGRADE = "upgrade"
+NEVER_BOUND = "a release before 0.7.0 took its call"
+UNWATCHED = "is not known to have stayed on one mount"
+
+# When a source was first named, and when an answer first bound it.
+Naming = tuple[float, float]
+
+
+def naming(tries: list[Call], is_late: bool = False) -> Naming:
+    """For the tries of one call. No answer of its own binds a late source."""
+    bound = (it.end for it in tries if it.http == 200 and not is_late)
+    return min((it.start for it in tries), default=inf), min(bound, default=inf)
 
 
 @dataclass
@@ -101,19 +113,17 @@ class Record:
     retention: float = 3600.0
     link_gbps: float = 0.1
 
-    def upgrade_explains(self, cause: Json, named: float, at: float) -> bool:
-        """An older release had no sentinel, or answered calls without sums. So what it left unfinished may have no proof."""
-        words = {
-            "source_missing": "a release before 0.7.0 took its call",
-            "source_changed": "is not known to have stayed on one mount",
-        }.get(cause["code"])
-        return (
-            words is not None
-            and words in cause.get("message", "")
-            and any(
-                fault.how == UPGRADE and named < fault.end and fault.start < at
-                for fault in self.faults
-            )
+    def upgrade_explains(self, cause: Json, namings: list[Naming], at: float) -> bool:
+        """An older release had no sentinel, so a source that it left unbound has no proof. Before 0.7.0 none was bound."""
+        message = cause.get("message", "")
+        if cause["code"] == "source_missing" and NEVER_BOUND in message:
+            namings = [(named, inf) for named, _ in namings]
+        elif cause["code"] != "source_changed" or UNWATCHED not in message:
+            return False
+        return any(
+            fault.how == UPGRADE and named < fault.end and fault.start < min(bound, at)
+            for fault in self.faults
+            for named, bound in namings
         )
 
     def hindered(self, start: float, end: float, hosts: set[int] | None = None) -> bool:

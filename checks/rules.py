@@ -294,7 +294,7 @@ def failures_have_causes(coflow: Coflow) -> Findings:
             short = code == "source_changed" and coflow.overstated()
             short |= code == "source_changed" and coflow.stand_in_may_clash(at)
             fair = short or coflow.impossible() or coflow.source_may_be_gone(at)
-            fair |= coflow.record.upgrade_explains(failure, coflow.unsummed_since(), at)
+            fair |= coflow.record.upgrade_explains(failure, coflow.unsummed(), at)
         else:
             fair = code == "source_forbidden" and coflow.impossible()
         if not fair:

@@ -2,7 +2,7 @@
 
 from math import inf
 
-from ..record import Call, Fault, Json, Record
+from ..record import Call, Fault, Json, Naming, Record, naming
 
 RACKS = 3
 KEPT = "saved", "lost"
@@ -57,12 +57,11 @@ class History:
     def did(self, op: str, batch: int, before: float) -> bool:
         return any(call.batch == batch and call.start < before for call in self.of(op))
 
-    def first_named(self, flow: Flow) -> float:
-        """When the first call for the flow's batch began."""
+    def naming(self, flow: Flow) -> Naming:
         calls = self.of("add", "keep_files", "keep_bytes")
         if not self.manifest.get("open"):
             calls += self.of("submit")
-        return min((it.start for it in calls if it.batch == flow[0]), default=inf)
+        return naming([it for it in calls if it.batch == flow[0]])
 
     def faults(self, since: float, until: float) -> list[Fault]:
         return [f for f in self.record.faults if f.end > since and f.start < until]
@@ -143,12 +142,12 @@ class History:
                     for it in known
                 )
             case "source_missing":
-                named = min(map(self.first_named, flows), default=inf)
+                named = [self.naming(it) for it in flows]
                 return self.record.upgrade_explains(cause, named, by) or any(
                     self.may_miss_source(flow, by) for flow in flows
                 )
             case "source_changed":
-                named = min(map(self.first_named, flows), default=inf)
+                named = [self.naming(it) for it in flows]
                 return self.record.upgrade_explains(cause, named, by)
             case "withdrawn":
                 return any(self.did("withdraw", batch, by) for batch, _ in flows)
