@@ -1,7 +1,5 @@
 //! Makes the jobs' calls, repeats them at other hosts, and records the answers.
 
-use std::collections::BTreeSet;
-
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
     Caller, Code, Error, HolderState, Holdup, Location, Request, RequestId, Response, Status,
@@ -369,7 +367,7 @@ impl Chaos<'_> {
             (Response::Located(Location { key, length, .. }), Ask::Read(id)) => {
                 self.read(world, &call, id, key, length)
             }
-            (Response::Error(error), _) => self.error(world.now, &call, error),
+            (Response::Error(error), _) => self.error(world, &call, error),
             (other, _) => self.wrong(world.now, &call, format!("{other:?}")),
         };
         self.end_call(world, id, &call, answered);
@@ -593,24 +591,10 @@ impl Chaos<'_> {
         true
     }
 
-    /// Whether this refuses a client's own ID for releases that fast clocks have dated later. It takes more of those
-    /// than a recall brings: `docs/failures.md`.
-    fn may_be_forgotten(&self, number: usize, error: &Error) -> bool {
-        let id = self.jobs[number].id;
-        let jobs = self.jobs.iter().filter(|it| it.released).map(|it| it.id);
-        let ids = BTreeSet::from_iter(jobs.chain(self.streams.released_ids()));
-        let is_later =
-            |it: &CoflowId| it.created_ms() > id.created_ms() + self.limits.retention / MILLISECOND;
-        error.code == Code::Conflict
-            && error.message.contains("releases with later dates")
-            && !id.is_issued()
-            && ids.into_iter().filter(is_later).count() > self.limits.max_tombstones.div_ceil(64)
-    }
-
-    fn error(&mut self, now: Nanos, call: &Pending, error: Error) -> bool {
-        let (coflow, host) = (call.job as Coflow, call.host);
+    fn error(&mut self, world: &World, call: &Pending, error: Error) -> bool {
+        let (now, coflow, host) = (world.now, call.job as Coflow, call.host);
         let names_leaver = self.names_leaver(&error);
-        let is_refused = names_leaver || self.may_be_forgotten(call.job, &error);
+        let is_refused = names_leaver || self.may_be_forgotten(world, call.job, &error);
         let is_handed_over = self.is_handed_over(call.job, &error);
         let job = &mut self.jobs[call.job];
 
@@ -703,10 +687,20 @@ impl Chaos<'_> {
         true
     }
 
+    fn waits_since(&self, call: &Pending) -> Nanos {
+        let calm = self.healed.max(self.operator.calm_since());
+        call.made.max(self.jobs[call.job].advanced).max(calm)
+    }
+
+    /// Whether some call of the job has used up most of its time.
+    pub(super) fn has_waited_long(&self, now: Nanos, number: usize) -> bool {
+        let mut calls = self.calls.values().filter(|it| it.job == number);
+        calls.any(|it| now > self.waits_since(it) + LONGEST_WAIT * 3 / 4)
+    }
+
     /// Records a call that has waited too long. Returns whether there was one.
     pub(super) fn record_long_wait(&mut self, now: Nanos) -> bool {
-        let calm = self.healed.max(self.operator.calm_since());
-        let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
+        let since = |call| self.waits_since(call);
         let limit = |id, call: &Pending| match &self.jobs[call.job] {
             // Work that names a host which has already stopped waits for it as for any silent one.
             job if job.verdict.is_none()

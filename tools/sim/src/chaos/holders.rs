@@ -133,12 +133,13 @@ impl Chaos<'_> {
         })
     }
 
-    /// A second copy may wait long for room only if its status says so.
+    /// A call or a second copy may wait long for room only if a status says so.
     pub(super) fn ask_after_room(&mut self, world: &mut World) {
         for number in 0..self.jobs.len() {
             let job = &self.jobs[number];
             let is_running = job.admitted && job.verdict.is_none() && job.phase < Phase::Away;
-            if self.operator.rationed && job.spare_copies > 0 && is_running {
+            let is_slow = job.spare_copies > 0 || self.has_waited_long(world.now, number);
+            if self.operator.rationed && is_slow && is_running {
                 self.ask(world, number, Ask::Renew);
             }
         }

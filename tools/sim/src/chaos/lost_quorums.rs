@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tagflow_measure::history::{Coflow, Disk, Event, Fault};
+use tagflow_protocol::control::Vote;
 use tagflow_protocol::control::membership::{Chain, Change, GroupId, Proposal, Standing};
 use tagflow_protocol::request::{Call, Caller, Code, Request, Response};
 use tagflow_protocol::{CoflowId, Host, HostId, MILLISECOND, Nanos, SECOND, Ticket};
@@ -186,6 +187,14 @@ impl Chaos<'_> {
     fn strike(&mut self, world: &mut World, loss: &mut Loss) {
         for (&ticket, &id) in world.nodes.iter().flat_map(|it| &it.disk.image.names) {
             loss.note_draft(id, ticket);
+        }
+        // A draft that lost the race for its ID may have had no member.
+        let images = world.nodes.iter().map(|it| &it.disk.image);
+        let records = images
+            .chain(self.snapshots.values())
+            .flat_map(|it| &it.records);
+        for vote in records.filter_map(|it| Vote::read(it.0, it.1)) {
+            loss.note_draft(vote.id, vote.ticket);
         }
         let chain = &loss.first;
         loss.groups.extend(chain.groups().all().filter(|&group| {

@@ -10,6 +10,7 @@ mod blackout;
 mod calls;
 mod drafts;
 mod faults;
+mod forgetting;
 mod holders;
 mod holds;
 mod job;
@@ -135,6 +136,7 @@ struct Chaos<'a> {
     has_freed_drafts: bool,
     /// Some clock has been wrong by a day or more.
     wild_clocks: bool,
+    recalls: Vec<forgetting::Recall>,
     holders: Option<Holders>,
     saved: saved::SavedFlows,
     loads: room::Loads,
@@ -204,6 +206,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         admitted: BTreeSet::new(),
         has_freed_drafts: false,
         wild_clocks: false,
+        recalls: Vec::new(),
         holders: None,
         saved: saved::SavedFlows::default(),
         loads: room::Loads::new(),
@@ -623,6 +626,7 @@ impl Scenario for Chaos<'_> {
             }
             Notice::Booted(found) => {
                 self.recorder.booted(world.now, host, found);
+                self.note_recall(world, host);
                 self.end_revived_drain(world, host);
             }
             Notice::Crashed => {

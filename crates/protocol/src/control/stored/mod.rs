@@ -20,12 +20,14 @@ mod v1;
 mod v2;
 mod v3;
 mod v4;
+mod vote;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, btree_map};
 
 pub use self::name::Name;
 pub use self::returned::missed_records;
+pub use self::vote::Vote;
 use super::context::Records;
 use super::disk::{self, Found, Key, StoredCharge, StoredLists, StoredSlot, since_ms};
 use super::keeper::{LastPage, StoredTenure, TombstonePage};

@@ -155,6 +155,11 @@ impl Streams<'_> {
         self.all.iter().map(|it| it.id)
     }
 
+    pub fn releasing_ids(&self) -> impl Iterator<Item = CoflowId> {
+        let all = self.all.iter().filter(|it| it.phase >= Phase::Releasing);
+        all.map(|it| it.id)
+    }
+
     pub fn released_ids(&self) -> impl Iterator<Item = CoflowId> {
         let is_released = |it: &&Stream| it.phase == Phase::Gone && it.ticket.is_some();
         self.all.iter().filter(is_released).map(|it| it.id)
