@@ -60,7 +60,8 @@ It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was
 |---|---|
 | 1, 2 | They stay. A known issue that passed by chance once failed a whole run, so such a pass is only reported |
 | 5, 6, 7 | Applied |
-| 3, 4 | Not yet |
+| 3 | The narrow excuse and its forgery, since an unbound source does fail at an upgrade by design |
+| 4 | Applied. Seed 83000338 still reaches the excuse, and meets both conditions |
 
 A second model read two later changes: the fifth's replacement, and the [excuse for a draining stand-in](random-failures.md#chance-failures-before-080). It narrowed both, and that is applied.
 

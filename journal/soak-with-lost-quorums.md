@@ -174,4 +174,16 @@ Once failed coflows served one version, 5 of the next 3,600 failed:
 | 5083000370 | A flow was fetched again | A lost quorum forgot a move, and took the heir's disk, so the fetch was needed. This is what `MoveAtRisk` excused. It stays unexcused |
 | 4083000257 | A read waited over 10 s, and four coflows with it | Not traced. A lone host near its tenant's quota had restarted with a late disk. It offers the flows to itself, takes none, and reports no holdup |
 
+### Five seeds, traced at 785fc937
+
+| Seed | What happened | Now |
+|---|---|---|
+| 5077000244 | A release with no verdict showed a draft that had lost its race, and that only a restored keeper had. The reviewed excuse allows a ticket that was on a disk, but the checker did not read keepers' records | It reads them |
+| 4083000257 | The flows waited their 10 s for room, from an offer 2 s after the restart. The checker allows 13 s if a status has said so, but no client had asked for one. We had taken that for a host that reports no holdup | It asks, and the status says so |
+| 4077000100 | Two founders came back with the first epoch while the third was down, and knew none of the eight hosts that had joined. They heard only each other, and were blamed for 20 s. That is the known issue of a host that has missed the growth. By reading, two such daemons with no `[join]` do not try a caller either, since neither is alone | It still fails |
+| 5083000370 | The restored record had a move's copy and not its end, so the receiver fetched the flows that it had handed over. We had written that the heir had lost them. An excuse for just that case left the seed failing, since the heir's backup had the flow | It still fails. Only bytes are wasted |
+| 4282000157 | It passes at that commit, so its wait was not traced again | |
+
+Fresh seed 4091000258 failed there too. A client rerouted saved batches to a draining host, heard that they were `lost`, and sealed after the host had left. The coflow rightly failed with `host_lost`, which the checker allows only after an outage. It stays unexcused.
+
 The goal of 30,000 clean seeds is not met.

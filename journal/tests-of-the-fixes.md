@@ -33,5 +33,5 @@ The [known issues](../docs/known-issues.md) have those that are open.
 - Spark's `Pickles` counts no `BINGET` towards its bound on memory, and may call equal rows changed if their strings are shared differently.
 - A signal inside `_Steps.__exit__` could lose an item and record no failure.
 - Under Dask, a `MultiIndex` of one level comes back flat, and a NaN beside another map's floats can change its type.
-- Soak seeds 4077000100 and 5077000244 fail at ce34e62d, with a `host_lost` refusal and a release with another ticket. Neither is traced.
+- Soak seeds 4077000100 and 5077000244 fail at ce34e62d, with a `host_lost` refusal and a release with another ticket. Both are [traced since](soak-with-lost-quorums.md#five-seeds-traced-at-785fc937).
 - `large_sources_cause_overloaded`, as strict as in `d7d1c3d5`, fails on starved cores.
