@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """One restart of a member costs a large coflow only time, and leaves other stages alone.
 
-The coflow has 2,400,000 listed flows, all saved. A steward cuts its whole log into shares in one step, and
-answers nobody meanwhile. A keeper takes over, does the same, and is replaced in its turn.
+The coflow has 2,400,000 listed flows, all saved. If its steward cut the whole log into shares in one step, it would
+answer nobody meanwhile. A keeper would take over, do the same, and be replaced in its turn.
 With `--reroute` there is no fault, and the owner moves one receiver instead.
 """
 

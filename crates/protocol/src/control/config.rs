@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::chain::{Chain, Groups, SharedChains};
-use crate::{HostId, Nanos, SECOND, transport};
+use crate::{HostId, MILLISECOND, Nanos, SECOND, transport};
 
 /// The most flows in one coflow.
 pub const MAX_FLOWS: u64 = 4_000_000;
@@ -46,6 +46,8 @@ pub struct Config {
     /// The most tombstones that a host keeps. The default takes 17 MiB, and lasts four months at 60,000
     /// coflows an hour on 4,000 hosts. Only tests lower it.
     pub max_tombstones: usize,
+    /// About how long a steward works on one coflow before its host does anything else. Only tests lower it.
+    pub step: Nanos,
     /// The most flows of unreleased coflows that a host sends or receives. Past the default, it also
     /// raises the memory that manifests may take.
     pub max_host_flows: u64,
@@ -85,6 +87,7 @@ impl Default for Config {
             max_coflows: 100_000,
             max_records: 4_000_000,
             max_tombstones: 262_144,
+            step: 10 * MILLISECOND,
             max_host_flows: HOST_FLOWS,
             max_calls: 100_000,
             default_quota: Quota::default(),

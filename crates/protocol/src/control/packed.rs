@@ -17,6 +17,10 @@ impl Packed {
         self.0.len()
     }
 
+    pub fn plain_len(&self) -> usize {
+        lz4_flex::block::uncompressed_size(&self.0).map_or(0, |it| it.0)
+    }
+
     pub fn unpack(&self) -> Option<Vec<u8>> {
         let (size, packed) = lz4_flex::block::uncompressed_size(&self.0).ok()?;
         // LZ4 cannot shrink anything by more than this, so a false size reserves little.

@@ -154,6 +154,11 @@ pub struct World {
 impl World {
     pub fn new(start: Start, steps: &[Step]) -> Self {
         let mut c = Cluster::with_groups(STEWARD + 1, Groups::few(2));
+        // In half of the walks, the steward pauses wherever it can.
+        if format!("{start:?}{steps:?}").len() % 2 == 1 {
+            c.limits.step = 1;
+            (c.hosts.values_mut()).for_each(|it| it.set_limits(c.limits.clone()));
+        }
         let mut allowed = 0..MOST_PACKETS;
         c.forger = Some(Box::new(move |_| {
             allowed.next().expect("the hosts come to rest");

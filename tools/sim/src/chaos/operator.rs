@@ -94,6 +94,10 @@ impl Operator {
             max_tombstones: 64 + 4 * stages,
             ..control::Config::default()
         };
+        if setup.seed % 3 == 1 {
+            // Stewards pause wherever they can.
+            setup.control.step = 1;
+        }
         let rationed = rng.u32(..8) == 0;
         if rationed {
             let scale = 1 + stages / 40;

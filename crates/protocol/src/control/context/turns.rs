@@ -2,11 +2,14 @@
 //! keep to one budget for each.
 
 mod chores;
+mod steps;
 
 use std::collections::BTreeMap;
 
 pub use self::chores::Chore;
 use self::chores::Chores;
+pub use self::steps::Pause;
+use self::steps::Steps;
 use super::Context;
 use crate::control::link::Pace;
 use crate::control::record::payer::Payer;
@@ -28,10 +31,10 @@ const QUESTION_BYTES: u64 = 200;
 const FREE_QUESTIONS: usize = 16;
 /// While a host is silent, each tick looks at so many of its coflows that nobody waits for.
 const IDLE_PER_TICK: usize = 512;
-/// A reroute deals its whole coflow again. Each expanded byte of that counts for several times its CPU time.
+/// Each expanded byte of the batches that a reroute concerns counts for several times its CPU time.
 const TIME_PER_REROUTED_BYTE: Nanos = 100;
 const REROUTE_BURST: Nanos = 4 * SECOND;
-/// A coflow with no more costs about as much as any call.
+/// A reroute of no more costs about as much as any call.
 const FREE_REROUTED_BYTES: u64 = 64 << 10;
 
 /// How many readings a turn is for: a tenth of a second's worth, or enough to be worth a write.
@@ -59,6 +62,7 @@ pub struct Turns {
     roll_calls_paid_at: Nanos,
     reroutes_paid_at: BTreeMap<Payer, Nanos>,
     pub(super) chores: Chores,
+    steps: Steps,
     /// The last idle coflow that a tick has looked at, and about how much longer than a tick it takes to see all.
     last_idle: Option<CoflowId>,
     idle_lag: Nanos,
@@ -107,18 +111,18 @@ impl Context {
 }
 
 impl Turns {
-    /// Charges for a reroute of a coflow whose manifests expand to so many bytes, unless it is to be refused.
-    pub fn take_reroute(&mut self, now: Nanos, payer: Payer, bytes: u64) -> bool {
-        if bytes <= FREE_REROUTED_BYTES {
-            return true;
-        }
+    /// Whether to take a reroute that may concern so many bytes.
+    pub fn may_reroute(&mut self, now: Nanos, payer: Payer, most_bytes: u64) -> bool {
         self.reroutes_paid_at.retain(|_, at| *at > now);
-        let paid_at = self.reroutes_paid_at.entry(payer).or_insert(now);
-        let may_start = *paid_at <= now + REROUTE_BURST;
-        if may_start {
-            *paid_at += bytes * TIME_PER_REROUTED_BYTE;
+        let paid_at = self.reroutes_paid_at.get(&payer);
+        most_bytes <= FREE_REROUTED_BYTES || paid_at.is_none_or(|&at| at <= now + REROUTE_BURST)
+    }
+
+    pub fn charge_reroute(&mut self, now: Nanos, payer: Payer, bytes: u64) {
+        if bytes > FREE_REROUTED_BYTES {
+            let paid_at = self.reroutes_paid_at.entry(payer).or_default();
+            *paid_at = now.max(*paid_at) + bytes * TIME_PER_REROUTED_BYTE;
         }
-        may_start
     }
 
     /// Charges for a roll call, unless it must wait. Those that wait try again about once a second.

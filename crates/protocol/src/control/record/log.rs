@@ -19,7 +19,7 @@ use crate::manifest::Batch;
 use crate::request::{Code, Error, Fate};
 use crate::reroute::Reroute;
 use crate::sparse::Sparse;
-use crate::{Digest, FlowId};
+use crate::{Digest, FlowId, Nanos};
 
 /// Names a log by its length and a hash of all its entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -287,6 +287,11 @@ impl Entry {
         if self.is_note() { 0 } else { self.body.len() }
     }
 
+    /// About how long it takes to unpack and go through.
+    pub fn work(&self) -> Nanos {
+        2_000 + 10 * self.body.plain_len() as u64
+    }
+
     /// What it counts for in the limit on readings.
     fn reading_bytes(&self) -> u64 {
         match self.is_readings() {
@@ -314,6 +319,7 @@ pub struct Log {
     later: Sparse<BTreeMap<u64, u32>>,
     bytes: usize,
     reading_bytes: u64,
+    work: Nanos,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
     /// Its record has gone back, so a drop may be one that the lost quorum overruled. Such a batch has no fate.
@@ -410,14 +416,30 @@ impl Log {
         self.reading_bytes
     }
 
+    /// The [work](Entry::work) of all its entries.
+    pub fn work(&self) -> Nanos {
+        self.work
+    }
+
+    /// The next entry that [`Self::expanded_bytes`] has yet to count.
+    pub fn uncounted(&self) -> Option<&Entry> {
+        (self.expanded.0 < self.len()).then(|| self.get(self.expanded.0))
+    }
+
+    /// Counts that entry. It is unpacked, unless the caller knows what it expands to.
+    pub fn count_next(&mut self, known: Option<u64>) {
+        if let Some(entry) = self.uncounted() {
+            let bytes = known.or_else(|| (!entry.is_note()).then(|| entry.expanded_bytes())?);
+            self.expanded = (self.expanded.0 + 1, self.expanded.1 + bytes.unwrap_or(0));
+        }
+    }
+
     /// What the entries expand to. Each is unpacked once, and only if this is asked.
     pub fn expanded_bytes(&mut self) -> u64 {
-        let (counted, sum) = self.expanded;
-        let rest = (counted..self.len()).map(|at| self.get(at));
-        let rest = rest.filter(|entry| !entry.is_note());
-        let sum = sum + rest.filter_map(Entry::expanded_bytes).sum::<u64>();
-        self.expanded = (self.len(), sum);
-        sum
+        while self.uncounted().is_some() {
+            self.count_next(None);
+        }
+        self.expanded.1
     }
 
     pub fn bytes_with(&self, entry: &Entry) -> u64 {
@@ -430,6 +452,7 @@ impl Log {
         }
         self.bytes += entry.manifest_bytes();
         self.reading_bytes += entry.reading_bytes();
+        self.work += entry.work();
         self.entries.push((self.tip().after(&entry), entry));
     }
 
@@ -439,6 +462,7 @@ impl Log {
         self.later.edit(|all| all.remove(&entry.key));
         self.bytes -= entry.manifest_bytes();
         self.reading_bytes -= entry.reading_bytes();
+        self.work -= entry.work();
         self.expanded = (0, 0);
         Some(tip)
     }

@@ -8,6 +8,7 @@
 
 mod feeds;
 pub(super) mod footprint;
+pub(super) mod layout;
 #[cfg(test)]
 mod model;
 mod outline;
@@ -23,15 +24,15 @@ use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::sizes::{declared, groups, total, width};
+use self::sizes::{declared, total, width};
 use self::survey::Survey;
 use super::chain::Chain;
 use super::config::{MAX_EXPANDED_BATCH_BYTES, MAX_FLOWS};
 use super::positional;
-use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
+use crate::manifest::{Batch, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error};
 use crate::transport::{Level, Stake};
-use crate::{FlowId, HostId, Run, codec};
+use crate::{FlowId, HostId, Nanos, Run, codec};
 
 /// What one host does in one batch.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -215,6 +216,12 @@ impl Part {
         })
     }
 
+    /// About how long it takes to make, or to send.
+    pub fn work(&self) -> Nanos {
+        let sends = (self.sends.iter()).map(|it| 500 * it.feeds.len() + 5 * it.targets.hosts.len());
+        (1_000 + 50 * self.receives.len() + sends.sum::<usize>()) as u64
+    }
+
     /// Leaves only what its host sends.
     pub fn drop_receives(&mut self) {
         (self.receives, self.reserve) = Default::default();
@@ -305,23 +312,6 @@ pub fn check_none_left(
 
 pub fn flows(batch: &Batch) -> u64 {
     batch.groups.iter().map(width).sum()
-}
-
-/// The sending and receiving host of each flow. `indexes` must be in ascending order.
-pub fn ends<'a>(
-    batch: &'a Batch,
-    indexes: impl Iterator<Item = u32> + 'a,
-) -> impl Iterator<Item = (u32, HostId, HostId)> + 'a {
-    let mut groups = groups(batch).peekable();
-    indexes.map_while(move |index| {
-        let before =
-            |(first, group): &(u32, &Group)| u64::from(*first) + width(group) <= index.into();
-        while groups.next_if(before).is_some() {}
-        let (first, group) = groups.peek()?;
-        let (at, receivers) = (index.checked_sub(*first)? as usize, &group.receivers);
-        let sender = group.senders[at / receivers.len()].host;
-        Some((index, sender, receivers[at % receivers.len()].host))
-    })
 }
 
 /// What sources have in common if they share a list of targets.

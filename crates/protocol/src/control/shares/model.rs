@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::routes::{Plan, Routed};
-use super::{Part, ends, split};
+use super::{Part, split};
 use crate::control::shares::survey::Survey;
 use crate::control::stored::golden::record;
 use crate::manifest::{Batch, Group, Receiver, Sender, Source};
@@ -129,7 +129,8 @@ fn views(sequence: &[&Reroute]) -> Option<(Batch, Vec<Vec<View>>)> {
 
 fn check(batch: &Batch, views: &[Vec<View>]) {
     let latest = |host: HostId| views[host as usize].last().unwrap();
-    for (index, sender, receiver) in ends(batch, 0..FLOWS) {
+    let layout = super::layout::Layout::of(batch);
+    for (index, (sender, receiver)) in (0..FLOWS).map_while(|it| Some((it, layout.ends(it)?))) {
         for host in 0..HOSTS {
             let target = (host == sender).then_some(&receiver);
             assert_eq!(

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::control::chain::Chain;
-use crate::control::record::Log;
+use crate::control::record::{Entry, Log};
 use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets, sizes};
 use crate::manifest::{Batch, Group, Source};
 use crate::request::{Code, Error};
 use crate::reroute::{Move, Reroute, SenderMove};
 use crate::transport::Load;
-use crate::{FlowId, HostId};
+use crate::{FlowId, HostId, Nanos};
 
 const SENDS: usize = 0;
 const RECEIVES: usize = 1;
@@ -97,8 +97,9 @@ impl Plans {
         Ok(())
     }
 
-    pub fn len(&self) -> usize {
-        self.all.len()
+    /// About how long it takes to unpack this batch and to apply those that concern it.
+    pub fn work_on(&self, batch: &Entry) -> Nanos {
+        batch.work() + batch.work() / 16 * self.concerning(batch.number()).len() as u64
     }
 
     /// In the log's order.
@@ -559,25 +560,74 @@ pub fn no_flow(FlowId { batch, index }: FlowId) -> Error {
     Error::new(Code::NotFound, message)
 }
 
-/// Refuses a reroute that cannot follow this log. `by_root` means that its caller may send any file.
-pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
-    let is_unknown = |flow: &FlowId| log.position_of(flow.batch).is_none();
-    if let Some(flow) = reroute.moves().filter_map(|one| one.flow).find(is_unknown) {
-        return Err(no_flow(flow));
-    }
-    let (plans, new) = (Plans::of(log, log.len())?, Plan::new(log.len(), reroute));
-    for position in 0..log.len() {
-        let entry = log.get(position);
-        if let Some(number) = entry.batch_number() {
-            let mut routed = Routed::in_log(log, position, entry.unpack().ok_or_else(undecodable)?);
-            plans
-                .concerning(number)
-                .try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
-            routed.vet(&new, by_root)?;
-            routed.apply(&new, |_| false)?;
+/// What a batch counts for in a reroute's cost beside its expanded bytes, for each reroute that concerns it.
+const BYTES_PER_PASS: u64 = 4;
+
+/// Finds out whether a reroute can follow a log, an entry at a time.
+pub struct Check {
+    new: Plan,
+    /// Its caller may send any file.
+    by_root: bool,
+    plans: Plans,
+    /// The positions still to be looked at, last first: the log's reroutes, and then the batches that it may concern.
+    left: Vec<u32>,
+    /// What those batches have come to so far.
+    pub bytes: u64,
+}
+
+impl Check {
+    pub fn new(log: &Log, reroute: Reroute, by_root: bool) -> Result<Self, Error> {
+        let position = |flow: FlowId| log.position_of(flow.batch).ok_or_else(|| no_flow(flow));
+        let named = reroute.moves().filter_map(|one| one.flow).map(position);
+        let mut left = Vec::from_iter(named.collect::<Result<BTreeSet<_>, _>>()?);
+        if reroute.moves().any(|one| one.flow.is_none()) {
+            left =
+                Vec::from_iter((0..log.len()).filter(|&at| log.get(at).batch_number().is_some()));
         }
+        left.splice(..0, log.reroutes());
+        left.reverse();
+        Ok(Self {
+            new: Plan::new(log.len(), reroute),
+            by_root,
+            plans: Plans::default(),
+            left,
+            bytes: 0,
+        })
     }
-    Ok(())
+
+    /// The most that [`Self::bytes`] can come to.
+    pub fn most_bytes(log: &mut Log) -> u64 {
+        let passes = u64::from(log.len()) * (log.reroutes().len() as u64 + 1);
+        log.expanded_bytes() + BYTES_PER_PASS * passes
+    }
+
+    /// About how long the next step takes, unless the reroute has passed.
+    pub fn next_work(&self, log: &Log) -> Option<Nanos> {
+        Some(self.plans.work_on(log.get(*self.left.last()?)))
+    }
+
+    pub fn step(&mut self, log: &Log) -> Result<(), Error> {
+        let Some(position) = self.left.pop() else {
+            return Ok(());
+        };
+        let entry = log.get(position);
+        let Some(number) = entry.batch_number() else {
+            return self.plans.push(log, position);
+        };
+        let batch = entry.unpack().ok_or_else(undecodable)?;
+        let mut plans = self.plans.concerning(number);
+        self.bytes += batch.expanded_bytes() + BYTES_PER_PASS * (plans.len() as u64 + 1);
+        let mut routed = Routed::in_log(log, position, batch);
+        plans.try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
+        routed.vet(&self.new, self.by_root)?;
+        routed.apply(&self.new, |_| false).map(drop)
+    }
+}
+
+#[cfg(test)]
+pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
+    let mut check = Check::new(log, reroute, by_root)?;
+    (0..log.len()).try_for_each(|_| check.step(log))
 }
 
 /// Refuses a reroute that no coflow could take.
@@ -627,7 +677,6 @@ fn a_move_widens_no_users_rights() {
 #[cfg(test)]
 #[test]
 fn a_new_reroute_takes_effect_whole_and_with_its_callers_rights() {
-    use crate::control::record::Entry;
     use crate::manifest::{Receiver, Sender};
 
     let file = |name: &str| Source::Partitioned {

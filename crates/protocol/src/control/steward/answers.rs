@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use super::Steward;
-use super::crew::Phase;
-use super::held::{Held, Hold, Place};
+use super::held::{Held, Hold, Place, Topic};
+use crate::control::context::turns::Pause;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Standing, ToMember};
 use crate::control::record::{self, Record};
@@ -14,18 +14,24 @@ use crate::request::{Error, HolderState, Status, Verdict};
 use crate::{FlowId, HostId, Nanos};
 
 impl Steward {
-    /// Answers the held calls that can be.
-    pub(super) fn answer_held(&mut self, cx: &mut Context) {
+    /// Answers the held calls that can be. After a pause it looks at them all.
+    pub(super) fn answer_held(&mut self, cx: &mut Context) -> Result<(), Pause> {
         if self.held.is_empty() {
-            return;
+            return Ok(());
+        } else if self.held.awaits(Topic::Sums) {
+            self.read_unbound(cx)?;
         }
         let (woken, seen) = self.wake(cx);
         cx.count_looks(woken.len() as u64);
-        self.share_with_rejoiners(cx, &woken);
+        self.share_with_rejoiners(cx, &woken)?;
         let (status, mut lacks_write) = (OnceCell::new(), false);
         for place in woken {
+            let is_chosen = self.held.get(place).write <= self.term.chosen.number;
+            cx.unless_paused()?;
+            if is_chosen {
+                self.read_log_for(cx, place)?;
+            }
             let mut held = self.held.take(place);
-            let is_chosen = held.write <= self.term.chosen.number;
             match is_chosen
                 .then(|| self.answer(cx, &mut held, &status))
                 .flatten()
@@ -43,14 +49,41 @@ impl Steward {
             }
             self.held.put(place, self.cues_of(cx, &held), held);
         }
+        cx.unless_paused()?;
         if lacks_write {
             self.term.flush(cx);
         }
         self.held.set_seen(seen);
+        Ok(())
+    }
+
+    /// Brings up to date what a call's answer needs of the log.
+    fn read_log_for(&mut self, cx: &mut Context, place: Place) -> Result<(), Pause> {
+        let (held, chosen) = (self.held.get(place), self.term.chosen.value.as_ref());
+        let Some(record) = chosen.filter(|it| !it.released) else {
+            return Ok(());
+        };
+        match held.hold {
+            Hold::Partitions { .. } => {
+                let partitions = self.partitions.get_or_insert_default();
+                partitions.catch_up(cx, &self.term.log, record.tip.len)
+            }
+            Hold::Loan { .. } => cx.spend(0),
+            Hold::Error(_) => Ok(()),
+            _ if held.awaited.is_some() => self.read_unbound(cx),
+            _ => Ok(()),
+        }
+    }
+
+    fn read_unbound(&mut self, cx: &mut Context) -> Result<(), Pause> {
+        let open = (self.term.chosen.value.as_ref()).filter(|it| it.verdict.is_none());
+        open.map_or(Ok(()), |record| {
+            (self.unbound.get_or_insert_default()).read_up_to(cx, &self.term.log, record.tip.len)
+        })
     }
 
     /// After a power cut every member asks at once, and one pass over the log serves them all.
-    fn share_with_rejoiners(&mut self, cx: &mut Context, woken: &[Place]) {
+    fn share_with_rejoiners(&mut self, cx: &mut Context, woken: &[Place]) -> Result<(), Pause> {
         let chosen = &self.term.chosen;
         let due = |held: &&Held| matches!(held.hold, Hold::Rejoin) && held.write <= chosen.number;
         let woken = woken.iter().map(|&place| self.held.get(place));
@@ -61,11 +94,10 @@ impl Steward {
             if record.has_gone_back() {
                 crew.rejoined.edit(|all| all.extend(&hosts));
             }
-            crew.share_again(cx, &self.term.log, record, Phase::Admitted, |host| {
-                hosts.contains(&host)
-            });
+            crew.share_again(cx, &self.term.log, record, hosts.iter().copied())?;
             crew.share_copies_again(cx, record, |host| hosts.contains(&host));
         }
+        Ok(())
     }
 
     /// The calls that are answered together share one `status`.
@@ -81,7 +113,7 @@ impl Steward {
         let record = self.term.chosen.value.clone()?;
         let decided = record.verdict.is_some();
         let awaited = held.awaited.as_ref().filter(|_| !decided);
-        let mut unbound = awaited.map_or(Vec::new(), |it| self.pursue_sums(cx, &record, it));
+        let mut unbound = awaited.map_or(Vec::new(), |it| self.pursue_sums(cx, it));
         let has_news = (held.follows.as_mut()).is_some_and(|after| self.has_news(&record, after));
         if let Hold::Loan {
             borrowing,
@@ -159,8 +191,8 @@ impl Steward {
                 };
             }
             (Hold::Loan { borrowing, .. }, Some(crew)) => {
-                let (log, receivers) = (&self.term.log, self.receivers.get_or_insert_default());
-                let lots = receivers.sort(log, record.tip.len, &borrowing.flows);
+                let lots = crew.sort_by_lot(&self.term.log, &borrowing.flows);
+                cx.charge_step(lots.values().map(|it| 100 * it.len() as u64).sum());
                 return Some(crew.lend(cx, &record, (held.from, borrowing), lots));
             }
             (Hold::Inventory(round), Some(crew)) => {
@@ -211,7 +243,8 @@ impl Steward {
                 Ok(())
             }
             (Hold::Locate(flow, standing), _) => {
-                self.locate(cx, &record, held.from, *flow, *standing)
+                let outcome = self.locate(cx, &record, held.from, *flow, *standing);
+                cx.unless_paused().ok().and(Some(outcome))?
             }
             _ => Ok(()),
         };
@@ -272,6 +305,7 @@ impl Steward {
         status
     }
 
+    /// Its outcome counts for nothing if it has paused.
     fn locate(
         &mut self,
         cx: &mut Context,
@@ -280,11 +314,11 @@ impl Steward {
         flow: FlowId,
         standing: Standing,
     ) -> Result<(), Error> {
-        let (log, receivers) = (&self.term.log, self.receivers.get_or_insert_default());
+        let log = &self.term.log;
         if let Some(cause) = log.drop_cause(flow.batch, record.tip.len) {
             return Err(cause);
         }
-        let lot = receivers.find(log, record.tip.len, flow);
+        let lot = self.crew.as_mut().and_then(|it| it.receiver_of(log, flow));
         if let Some(cause) = lot.and_then(|_| self.bar_to_reading(record, flow.batch)) {
             return Err(cause);
         }
@@ -304,17 +338,15 @@ impl Steward {
                     return Err(wrong_host(flow, best.map_or(lot, |it| it.host)));
                 } else if standing == Standing::Joined {
                     crew.confirm(cx, record, reader);
-                } else {
-                    crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader);
+                } else if crew.share_again(cx, log, record, [reader]).is_ok() {
                     crew.share_copies_again(cx, record, |host| host == reader);
                 }
             }
             (Some(lot), Some(crew)) if record.failure().is_some() && lot != reader => {
                 let (guide, has_copy) = crew.guide(cx, record, (lot, flow), reader);
-                if crew.hides_former_copies(reader, standing) {
-                    crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader)
-                }
-                if !has_copy || standing == Standing::Lacks {
+                let has_paused = crew.hides_former_copies(reader, standing)
+                    && crew.share_again(cx, log, record, [reader]).is_err();
+                if has_paused || !has_copy || standing == Standing::Lacks {
                     return Err(wrong_host(flow, guide));
                 }
                 crew.share_copies_again(cx, record, |host| host == reader)
@@ -323,9 +355,7 @@ impl Steward {
             (Some(_), Some(crew)) if standing == Standing::Joined => {
                 crew.confirm(cx, record, reader)
             }
-            (Some(_), Some(crew)) => {
-                crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader)
-            }
+            (Some(_), Some(crew)) => _ = crew.share_again(cx, log, record, [reader]),
             _ if record.has_gone_back() => return Err(record::gone_back()),
             _ => return Err(no_flow(flow)),
         }

@@ -6,7 +6,6 @@ use super::Steward;
 use super::held::Held;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Ask, ToMember};
-use crate::control::record::Record;
 use crate::request::{Trouble, Troubles};
 use crate::{HostId, Nanos, Ticket};
 
@@ -33,15 +32,9 @@ impl Awaited {
 
 impl Steward {
     /// The senders that have yet to bind a call's sources, of which it asks for the sums if it waits for those.
-    /// `record` must have been chosen.
-    pub(super) fn pursue_sums(
-        &mut self,
-        cx: &mut Context,
-        record: &Record,
-        awaited: &Awaited,
-    ) -> Vec<HostId> {
+    /// The chosen log must have been read for that.
+    pub(super) fn pursue_sums(&mut self, cx: &mut Context, awaited: &Awaited) -> Vec<HostId> {
         let (log, unbound) = (&self.term.log, self.unbound.get_or_insert_default());
-        unbound.read_up_to(log, record.tip.len);
         let calls = Vec::from_iter(unbound.awaited(awaited.call));
         cx.count_looks(calls.len() as u64);
         if let Some(crew) = self.crew.as_mut().filter(|_| awaited.until.is_some()) {

@@ -34,7 +34,7 @@ impl Attempts {
 }
 
 impl Steward {
-    /// Writes the fates that the members' words call for.
+    /// Writes the fates that the members' words call for, until the step is used up.
     pub(super) fn settle_batches(&mut self, cx: &mut Context) {
         // A lost quorum may have chosen other fates, and a drop deletes flows.
         if self
@@ -52,8 +52,12 @@ impl Steward {
         }
         while (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none())
             && let Some(crew) = &mut self.crew
+            && crew.has_due_batches()
+            && cx.spend(0).is_ok()
             && let Some((batch, ruling)) = crew.next_ruling(cx, &self.term.log)
         {
+            let added = self.term.log.position_of(batch);
+            cx.charge_step(added.map_or(0, |at| 2 * self.term.log.get(at).work()));
             match ruling {
                 Ruling::Fail(cause) => self.drop_batch(batch, cause),
                 Ruling::Lose(cause) => self.note(|_| Entry::pack_lost(batch, &cause)),

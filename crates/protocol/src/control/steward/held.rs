@@ -252,6 +252,15 @@ impl HeldCalls {
         self.put(self.next, held.first_cues(), held);
     }
 
+    /// For the call that has just been pushed.
+    pub fn replace_last(&mut self, hold: Hold) {
+        let held = Held {
+            hold,
+            ..self.take(self.next)
+        };
+        self.put(self.next, held.first_cues(), held);
+    }
+
     pub fn take(&mut self, place: Place) -> Held {
         self.index.edit(|index| {
             let (held, cues) = *index.calls.remove(&place).expect("it is held");

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use super::Steward;
-use super::receivers::Receivers;
 use crate::control::config::MAX_REROUTES;
 use crate::control::context::Context;
+use crate::control::context::turns::Pause;
 use crate::control::record::holdings::{Holdings, LotCopy};
 use crate::control::record::sums::SourceSums;
 use crate::control::record::{Entry, Record};
 use crate::control::shares::check_none_left;
+use crate::control::shares::layout::Layouts;
 use crate::control::shares::routes::undecodable;
 use crate::request::{Code, Error};
 use crate::{FlowId, HostId, Ticket};
@@ -42,12 +43,12 @@ impl Steward {
         (self.term.chosen.value.as_ref()).is_some_and(|record| record.holdings.is_some())
     }
 
-    pub(super) fn tend_holdings(&mut self, cx: &mut Context) {
+    pub(super) fn tend_holdings(&mut self, cx: &mut Context) -> Result<(), Pause> {
         let chosen = self.term.chosen.value.as_ref().filter(|it| !it.released);
         let (Some(record), Some(crew)) = (chosen, &mut self.crew) else {
-            return;
+            return Ok(());
         };
-        crew.direct_holders(cx, &self.term.log, record, self.term.chosen.number);
+        crew.direct_holders(cx, &self.term.log, record, self.term.chosen.number)?;
         // Verdicts and calls change the holdings too, so a review waits until those are chosen.
         let is_chosen = self.term.chosen.number == self.term.latest_write();
         let is_current = |it: &Record| {
@@ -56,7 +57,7 @@ impl Steward {
                 && !it.released
         };
         if !self.term.value.as_deref().is_some_and(is_current) {
-            return;
+            return Ok(());
         }
         match crew.review_holdings(cx, &self.term.log, record) {
             Ok(Some(holdings)) => self.write_holdings(holdings),
@@ -64,6 +65,7 @@ impl Steward {
             Err(_) if record.has_gone_back() => {}
             Err(error) => self.fail(cx, error),
         }
+        Ok(())
     }
 
     fn write_holdings(&mut self, holdings: Holdings) {
@@ -104,7 +106,7 @@ impl Steward {
             self.write_holdings(holdings);
             return Some(());
         }
-        let lot = Receivers::default().find(&self.term.log, record.tip.len, flow);
+        let lot = Layouts::default().receiver(&self.term.log, record.tip.len, flow);
         // They may have forgotten the flow's batch too.
         let lot = lot.or(record.has_gone_back().then_some(host))?;
         // They may also have given its ticket to another copy since.

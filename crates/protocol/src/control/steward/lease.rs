@@ -232,7 +232,9 @@ impl Steward {
 
     /// A host has answered a roll call, and has run for so long.
     pub fn on_present(&mut self, cx: &mut Context, host: HostId, term: Ballot, uptime: Nanos) {
-        if term != self.ballot() {
+        if self.paused.is_some() {
+            return self.put_off(super::Input::Present(host, term, uptime));
+        } else if term != self.ballot() {
             return;
         }
         let lease = &mut self.lease;

@@ -13,11 +13,14 @@ impl Steward {
             return;
         };
         let contents = crew.contents_beside(&record.contents);
-        if let Some(sums) = crew
+        let Ok(sums) = crew
             .has_all_contents()
             .then(|| crew.take_sums(cx))
-            .flatten()
-        {
+            .transpose()
+        else {
+            return;
+        };
+        if let Some(sums) = sums.flatten() {
             let sums = SourceSums::new(sums, &mut self.term.log);
             let tip = self.term.log.tip();
             self.change(|record| {

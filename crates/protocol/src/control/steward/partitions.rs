@@ -4,6 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use crate::control::context::Context;
+use crate::control::context::turns::Pause;
 use crate::control::record::{Log, Record};
 use crate::control::shares::routes::undecodable;
 use crate::control::shares::sizes;
@@ -26,9 +28,9 @@ struct Shape {
 }
 
 impl Partitions {
-    /// `record` must have been chosen. Gives `None` while the answer could still change.
+    /// `record` must have been chosen, and [caught up with](Self::catch_up). Gives `None` while the answer could still change.
     pub fn find(
-        &mut self,
+        &self,
         log: &Log,
         record: &Record,
         query: &PartitionQuery,
@@ -41,17 +43,21 @@ impl Partitions {
         if query.batches.is_none() && !is_fixed {
             return record.failure().cloned().map(Err);
         }
-        Some(
-            self.catch_up(log, record.tip.len)
-                .and_then(|()| self.columns(log, record, query)),
-        )
+        Some(match self.read < record.tip.len {
+            true => Err(undecodable()),
+            false => self.columns(log, record, query),
+        })
     }
 
-    fn catch_up(&mut self, log: &Log, len: u32) -> Result<(), Error> {
+    /// Stops at a batch that cannot be decoded.
+    pub fn catch_up(&mut self, cx: &mut Context, log: &Log, len: u32) -> Result<(), Pause> {
         while self.read < len {
             let entry = log.get(self.read);
             if let Some(number) = entry.batch_number() {
-                for (first, group) in sizes::groups(&entry.unpack().ok_or_else(undecodable)?) {
+                cx.spend(0)?;
+                let Some(batch) = entry.unpack() else { break };
+                cx.charge_step(entry.work());
+                for (first, group) in sizes::groups(&batch) {
                     if let Some(bounds) = group.senders[0].source.bounds() {
                         let shape = Shape {
                             first,

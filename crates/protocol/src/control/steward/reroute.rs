@@ -1,18 +1,28 @@
 //! Adds a reroute to the log. Like a batch, it is chosen first and shared afterwards.
 
 use super::Steward;
+use super::held::Hold;
 use super::quota::{check_memory, check_quota};
 use super::rights::has_root_rights;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTES};
+use crate::control::context::turns::Pause;
 use crate::control::context::{Context, Stewardship};
 use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Record};
+use crate::control::shares::check_none_left;
 use crate::control::shares::footprint::SMALL_LOG_BYTES;
-use crate::control::shares::{check_none_left, routes};
+use crate::control::shares::routes::Check;
 use crate::request::{Caller, Code, Error};
 
+/// The reroute of the call that was held last. Nothing else happens until it is in the log, or refused.
+pub struct Vetting {
+    entry: Entry,
+    check: Check,
+    payer: Payer,
+}
+
 impl Steward {
-    /// Appends it, unless it is there, and returns its position.
+    /// Returns its position in the log. If it is not there yet, [`Self::vet_reroute`] must follow.
     pub(super) fn reroute(
         &mut self,
         cx: &mut Context,
@@ -60,7 +70,7 @@ impl Steward {
             check_memory(cx, &record.tenant, self.holding, manifest_bytes)?;
         }
         let (now, payer) = (cx.now(), Payer::of(&record.tenant));
-        if !(cx.turns().0).take_reroute(now, payer, log.expanded_bytes()) {
+        if !(cx.turns().0).may_reroute(now, payer, Check::most_bytes(log)) {
             let message = format!(
                 "host {} is being sent too many reroutes of large coflows: put many moves in one",
                 cx.host()
@@ -68,12 +78,38 @@ impl Steward {
             return Err((Error::new(Code::Overloaded, message).at(cx.host())).retry_after(200));
         }
         let by_root = has_root_rights(caller, reroute.user);
-        routes::check(log, reroute, by_root)?;
-        log.push(entry);
+        let (check, position) = (Check::new(log, reroute, by_root)?, log.len());
+        self.vetting = Some(Box::new(Vetting {
+            entry,
+            check,
+            payer,
+        }));
+        Ok(position)
+    }
+
+    pub(super) fn vet_reroute(&mut self, cx: &mut Context) -> Result<(), Pause> {
+        let (log, mut outcome) = (&mut self.term.log, Ok(()));
+        while let Some(vetting) = self.vetting.as_mut().filter(|_| outcome.is_ok())
+            && let Some(work) = vetting.check.next_work(log)
+        {
+            cx.spend(work)?;
+            outcome = vetting.check.step(log);
+        }
+        let Some(vetting) = self.vetting.take() else {
+            return Ok(());
+        };
+        let now = cx.now();
+        (cx.turns().0).charge_reroute(now, vetting.payer, vetting.check.bytes);
+        if let Err(error) = outcome {
+            self.taken.edit(Vec::pop);
+            self.held.replace_last(Hold::Error(error));
+            return Ok(());
+        }
+        log.push(vetting.entry);
         let tip = log.tip();
         self.charge_tenant(cx);
         self.change(|record| record.tip = tip);
-        Ok(tip.len - 1)
+        Ok(())
     }
 }
 

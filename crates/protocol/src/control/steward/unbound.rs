@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::control::context::Context;
+use crate::control::context::turns::Pause;
 use crate::control::record::receipt::Receipt;
 use crate::control::record::{Entry, Log};
 use crate::control::shares::routes::{Plans, Routed};
@@ -16,6 +18,8 @@ pub struct Unbound {
     /// How much of the log has been read.
     read: u32,
     plans: Plans,
+    /// The reroute that is being read, and the batches that it has yet to be applied to.
+    moving: Option<Box<(Reroute, BTreeSet<u32>)>>,
     /// The batches that have no fate.
     batches: BTreeSet<u32>,
     /// By first flow.
@@ -42,17 +46,24 @@ struct Named {
 
 impl Unbound {
     /// The log's first `len` entries must have been chosen.
-    pub fn read_up_to(&mut self, log: &Log, len: u32) {
+    pub fn read_up_to(&mut self, cx: &mut Context, log: &Log, len: u32) -> Result<(), Pause> {
         while self.read < len {
             let entry = log.get(self.read);
             match entry.batch_number() {
                 Some(number) if log.settled_at(number).is_some_and(|at| at < len) => {}
-                Some(number) => self.take_batch(log, number),
-                None if entry.is_reroute() => self.take_reroute(log),
-                None => self.take_note(entry),
+                Some(number) => {
+                    cx.spend(2 * entry.work())?;
+                    self.take_batch(log, number)
+                }
+                None if entry.is_reroute() => self.take_reroute(cx, log)?,
+                None => {
+                    cx.spend(entry.work())?;
+                    self.take_note(entry)
+                }
             }
             self.read += 1;
         }
+        Ok(())
     }
 
     /// The calls that have ceased to wait for any sender, since this was last asked.
@@ -110,21 +121,33 @@ impl Unbound {
         }
     }
 
-    fn take_reroute(&mut self, log: &Log) {
-        let reroute = log.get(self.read).unpack_reroute();
-        // A log that cannot be decoded fails its coflow.
-        let (Some(reroute), Ok(())) = (reroute, self.plans.push(log, self.read)) else {
-            return;
-        };
-        let named = reroute.senders.iter().map(|it| Some(it.hosts.flow?.batch));
-        let batches = match named.collect::<Option<BTreeSet<_>>>() {
-            Some(named) => &named & &self.batches,
-            None => self.batches.clone(),
-        };
-        for number in batches {
+    fn take_reroute(&mut self, cx: &mut Context, log: &Log) -> Result<(), Pause> {
+        if self.moving.is_none() {
+            cx.spend(log.get(self.read).work())?;
+            let reroute = log.get(self.read).unpack_reroute();
+            // A log that cannot be decoded fails its coflow.
+            let (Some(reroute), Ok(())) = (reroute, self.plans.push(log, self.read)) else {
+                return Ok(());
+            };
+            let named = reroute.senders.iter().map(|it| Some(it.hosts.flow?.batch));
+            let batches = match named.collect::<Option<BTreeSet<_>>>() {
+                Some(named) => &named & &self.batches,
+                None => self.batches.clone(),
+            };
+            self.moving = Some(Box::new((reroute, batches)));
+        }
+        while let Some(moving) = &mut self.moving
+            && let Some(&number) = moving.1.first()
+        {
+            let added = log.position_of(number);
+            cx.spend(added.map_or(0, |at| self.plans.work_on(log.get(at))))?;
+            moving.1.pop_first();
             self.take_moves(log, number);
         }
-        self.take_repeats(log, &reroute);
+        if let Some(moving) = self.moving.take() {
+            self.take_repeats(log, &moving.0);
+        }
+        Ok(())
     }
 
     /// Gives a batch's sources the senders that the last reroute has for them.

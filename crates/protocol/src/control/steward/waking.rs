@@ -182,7 +182,6 @@ impl Steward {
             .as_mut()
             .filter(|_| self.held.awaits(Topic::Sums))
         {
-            unbound.read_up_to(log, seen.log_len);
             events.extend(
                 unbound
                     .take_bound()

@@ -11,7 +11,7 @@ use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::fates::{BatchWord, Dropped, Fates};
 use crate::control::record::sums::SourceSum;
-use crate::control::record::{Log, Reading, Saved};
+use crate::control::record::{Entry, Log, Reading, Saved};
 use crate::control::register::Ballot;
 use crate::control::shares::Part;
 use crate::control::shares::routes::{Plans, Routed, undecodable};
@@ -102,6 +102,11 @@ impl Batches {
             self.senders.remove(&(host, number));
         }
         tally
+    }
+
+    /// Takes the sums of this entry, if it saves a batch.
+    pub(super) fn recall_sums(&mut self, entry: &Entry) {
+        self.sums.extend(entry.unpack_saved().unwrap_or_default());
     }
 
     pub(super) fn needs_sender(&self, host: HostId) -> bool {
@@ -253,29 +258,21 @@ impl MemberView {
 }
 
 impl Crew {
-    /// Finds the batches that are shared out, and what has become of them.
-    pub(super) fn survey_batches(&mut self, log: &Log) {
+    /// Finds what has become of a batch that is shared out.
+    pub(super) fn survey_batch(&mut self, (log, plans): (&Log, &Plans), number: u32) {
         let Some(batches) = &mut self.batches else {
             return;
         };
-        let plans = Plans::of(log, self.shared).unwrap_or_default();
-        for entry in (0..self.shared).map(|position| log.get(position)) {
-            batches
-                .sums
-                .extend(entry.unpack_saved().unwrap_or_default());
-            if let Some(number) = entry.batch_number()
-                && log.settled_at(number).is_none_or(|at| at >= self.shared)
-                && let Some(batch) = Routed::of(log, self.shared, &plans, number)
-            {
-                batches.track(number, &batch, 0);
-            } else if let Some(number) = entry.batch_number()
-                && log.dropped_at(number).is_none_or(|at| at >= self.shared)
-                && let Some(succession) =
-                    Succession::of((log, &plans), number, batches.moved.get(&number))
-            {
-                batches.moved.insert(number, succession);
-                batches.reach.reviewed = None;
-            }
+        if log.settled_at(number).is_none_or(|at| at >= self.shared)
+            && let Some(batch) = Routed::of(log, self.shared, plans, number)
+        {
+            batches.track(number, &batch, 0);
+        } else if log.dropped_at(number).is_none_or(|at| at >= self.shared)
+            && let Some(succession) =
+                Succession::of((log, plans), number, batches.moved.get(&number))
+        {
+            batches.moved.insert(number, succession);
+            batches.reach.reviewed = None;
         }
     }
 
@@ -339,6 +336,10 @@ impl Crew {
             batches.tell((log, self.shared), parts, &mut fates);
             self.members.edit(at).order(cx, ticket, Order::Fates(fates));
         }
+    }
+
+    pub fn has_due_batches(&self) -> bool {
+        self.batches.as_ref().is_some_and(|it| !it.due.is_empty())
     }
 
     /// The log must have each ruling before the next is asked for.
@@ -492,6 +493,7 @@ impl Crew {
         };
         let tally = batches.untrack(number);
         for (host, parts) in parts {
+            cx.charge_step(2 * parts.iter().map(Part::work).sum::<u64>());
             let Some(mut member) = self.members.edit_host(host) else {
                 continue;
             };
@@ -507,7 +509,7 @@ impl Crew {
             member.is_settled = !batches.needs_sender(host);
             member
                 .unnoted
-                .edit(|all| all.retain(|first| first.batch != number));
+                .edit(|all| all.extract_if(FlowId::all_of(number), |_| true).count());
             member.order(cx, ticket, Order::Fates(fates));
             self.rounds.edit(|all| all.remove(&host));
         }

@@ -1,10 +1,8 @@
-//! Cuts the log into each host's share, and hands the shares out.
+//! Cuts a batch into each host's part, and hands parts and shares out.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::receipts::Written;
-use super::sums::sum_of;
+use super::deal::is_large;
 use super::{Crew, MemberView, Phase};
 use crate::control::context::Context;
 use crate::control::link::Watch;
@@ -24,23 +22,23 @@ use crate::{CoflowId, Digest, FlowId, HostId};
 
 /// Whether a member may have had its share before. If so, it may not refuse it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Sending {
+pub(super) enum Sending {
     First,
     Again,
 }
 
 /// What a member is dealt.
 #[derive(Default)]
-struct Hand {
-    parts: Vec<Part>,
+pub(super) struct Hand {
+    pub parts: Vec<Part>,
     /// The readings of its flows, and the sums that its sources must have.
-    read: Vec<Reading>,
-    sums: Vec<SourceSum>,
+    pub read: Vec<Reading>,
+    pub sums: Vec<SourceSum>,
     /// See [`MemberView::unnoted`].
-    unnoted: BTreeSet<FlowId>,
-    fates: Fates,
+    pub unnoted: BTreeSet<FlowId>,
+    pub fates: Fates,
     /// The position in the log just past the last drop of a batch that it has received in.
-    moved: u32,
+    pub moved: u32,
 }
 
 /// The first flows of the sources that a part gives its host.
@@ -64,13 +62,27 @@ pub(super) fn of_flows(parts: &[Part], terms: &BTreeMap<FlowId, Digest>) -> Vec<
 /// These hosts' parts of the batch at this position: as it was added, and then the changes to it.
 pub(super) fn parts_of(
     survey: &mut Survey,
+    log: (&Log, &Plans),
+    added: (u32, Batch),
+    wanted: impl Fn(HostId) -> bool,
+) -> Result<BTreeMap<HostId, Vec<Part>>, Error> {
+    cut(survey, log, added, wanted, |_| {})
+}
+
+/// The same. It also `shows` the batch as those changes leave it.
+pub(super) fn cut(
+    survey: &mut Survey,
     (log, plans): (&Log, &Plans),
     (position, batch): (u32, Batch),
     wanted: impl Fn(HostId) -> bool,
+    mut shows: impl FnMut(&Batch),
 ) -> Result<BTreeMap<HostId, Vec<Part>>, Error> {
     let number = log.get(position).number();
     let plans = plans.concerning(number);
     let routed = (plans.len() > 0).then(|| Routed::in_log(log, position, batch.clone()));
+    if routed.is_none() {
+        shows(&batch);
+    }
     let firsts = shares::split(survey, number, batch, &wanted).into_iter();
     let mut parts = BTreeMap::from_iter(firsts.map(|(host, part)| (host, vec![part])));
     if let Some(mut routed) = routed {
@@ -79,19 +91,26 @@ pub(super) fn parts_of(
                 parts.entry(host).or_default().push(change);
             }
         }
+        shows(&routed.batch);
     }
     Ok(parts)
 }
 
 impl Crew {
     /// Shares out the log's next batch.
-    pub fn share(&mut self, cx: &mut Context, record: &Record, entry: &Entry, batch: Batch) {
-        let number = entry.number();
+    pub fn share(&mut self, cx: &mut Context, (log, record): (&Log, &Record), entry: &Entry) {
+        let (number, Some(batch)) = (entry.number(), self.unpack(entry)) else {
+            return self.shared += 1;
+        };
+        if is_large(cx, log) {
+            (self.layouts.get_or_insert_default()).note(log, self.shared, number, &batch);
+        }
         self.note_sources(number, sizes::fans(number, &batch));
         if let Some(batches) = &mut self.batches {
             batches.track(number, &batch, cx.now());
         }
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
+        cx.charge_step(2 * parts.values().map(Part::work).sum::<u64>());
         self.hand_out(
             cx,
             record,
@@ -162,178 +181,28 @@ impl Crew {
         }
     }
 
-    /// Sends these hosts their whole shares, and forgets what they had reported.
-    pub fn share_again(
-        &mut self,
-        cx: &mut Context,
-        log: &Log,
-        record: &Record,
-        phase: Phase,
-        wanted: impl Fn(HostId) -> bool,
-    ) {
-        for (host, hand) in self.deal(log, record, wanted) {
-            self.join(cx, record, phase, Sending::Again, host, hand);
-        }
-    }
-
-    /// Shares out the reroutes that come next in the log. Each host that they concern gets its
-    /// whole share, so that it cannot act on one and lack what came before.
-    pub fn share_reroutes(&mut self, cx: &mut Context, log: &Log, record: &Record) {
-        let before = self.shared;
-        let is_unawaited = |it: &&MemberView| {
-            self.batches.is_some() && cx.link().is_suspect(it.host) && !self.waits_for(cx, it, 0)
-        };
-        let unawaited =
-            BTreeSet::from_iter(self.members.iter().filter(is_unawaited).map(|it| it.host));
-        while self.shared < record.tip.len && log.get(self.shared).is_reroute() {
-            self.shared += 1;
-        }
-        self.survey_batches(log);
-        for (host, hand) in self.deal(log, record, |_| true) {
-            if shares::routed(&hand.parts) > before {
-                // It reports its fault again, if that is in work that it still has.
-                self.faults
-                    .edit(|all| all.retain(|fault| fault.0 != Some(host)));
-                let sending = if self.has(host) {
-                    Sending::Again
-                } else {
-                    Sending::First
-                };
-                if let Some(at) = self.find(host).filter(|_| unawaited.contains(&host)) {
-                    self.members.edit(at).awaited_since = cx.now();
-                }
-                self.join(cx, record, Phase::Admitted, sending, host, hand);
-            }
-        }
-    }
-
-    /// These hosts' parts of all that has been shared out: each batch's, and then the changes to it.
-    fn deal(
-        &mut self,
-        log: &Log,
-        record: &Record,
-        wanted: impl Fn(HostId) -> bool,
-    ) -> BTreeMap<HostId, Hand> {
-        self.survey.rewind();
-        let mut hands = BTreeMap::<HostId, Hand>::new();
-        let plans = Plans::of(log, self.shared).unwrap_or_else(|error| {
-            self.note_fault(None, error);
-            Plans::default()
-        });
-        for position in 0..self.shared {
-            let entry = log.get(position);
-            let Some((number, batch)) = entry
-                .batch_number()
-                .and_then(|n| Some((n, self.unpack(entry)?)))
-            else {
-                continue;
-            };
-            let is_settled = log.settled_at(number).is_some_and(|at| at < self.shared);
-            let dropped_at = log.dropped_at(number).filter(|&at| at < self.shared);
-            match dropped_at {
-                Some(_) => self.forget_batch(number),
-                None => self.note_sources(number, sizes::fans(number, &batch)),
-            }
-            if let Some(batches) = &mut self.batches {
-                batches.note_shape(number, &batch);
-            }
-            let parts = parts_of(&mut self.survey, (log, &plans), (position, batch), &wanted);
-            let parts = parts.unwrap_or_else(|error| {
-                self.note_fault(None, error);
-                BTreeMap::new()
-            });
-            for (host, parts) in parts {
-                let hand = hands.entry(host).or_default();
-                if let Some(batches) = &self.batches {
-                    batches.tell((log, self.shared), &parts, &mut hand.fates);
-                }
-                if let Some(at) = dropped_at {
-                    hand.fates.routed = hand.fates.routed.max(shares::routed(&parts));
-                    if parts.iter().any(|part| !part.receives.is_empty()) {
-                        hand.moved = hand.moved.max(at + 1);
-                    }
-                    continue;
-                }
-                for mut part in parts {
-                    let named_at = part.change.as_ref().map_or(position, |it| it.position);
-                    part.call = (!part.sends.is_empty()).then(|| Naming {
-                        position: named_at,
-                        is_binding: log.get(named_at).is_binding == Some(true),
-                    });
-                    if record.is_relieved(host) {
-                        part.drop_receives();
-                    }
-                    if !is_settled && (part.change.is_some() || position < record.unnoted_below) {
-                        hand.unnoted.extend(sources_of(&part));
-                    }
-                    for &index in part.change.iter().flat_map(|it| &it.closing) {
-                        let batch = part.batch;
-                        hand.unnoted.remove(&FlowId { batch, index });
-                    }
-                    hand.parts.push(part);
-                }
-            }
-        }
-        for &host in self.rejoined.iter().filter(|&&it| wanted(it)) {
-            hands.entry(host).or_default();
-        }
-        let read = self.readings(log, self.shared, record);
-        for hand in hands.values_mut() {
-            hand.read = of_flows(&hand.parts, &read);
-        }
-        self.deal_sums(log, record, &mut hands);
-        hands
-    }
-
-    /// Gives each sender the sums that its sources are known to have had, since it may have lost its own.
-    fn deal_sums(&self, log: &Log, record: &Record, hands: &mut BTreeMap<HostId, Hand>) {
-        let Some(gathering) = self.gathering.as_ref().filter(|_| record.verdict.is_none()) else {
-            for hand in hands.values_mut() {
-                hand.unnoted.clear();
-            }
-            return;
-        };
-        let received = LazyCell::new(|| {
-            let written = Written::of(log, self.shared).receivers;
-            let told = self.members.iter().map(MemberView::summands);
-            gathering.received(told.chain(written.values().map(|it| &it.0[..])))
-        });
-        for (&host, hand) in hands {
-            for first in hand.parts.iter().flat_map(sources_of) {
-                let sum = match self.noted(first) {
-                    Some(noted) if noted.sender == host => {
-                        hand.unnoted.remove(&first);
-                        Some(noted.sum)
-                    }
-                    None if !hand.unnoted.contains(&first) => {
-                        let told = gathering.firsts.get(&first).copied();
-                        told.or_else(|| sum_of(&received, first))
-                    }
-                    _ => None,
-                };
-                hand.sums.extend(sum.map(|sum| (first, sum)));
-            }
-        }
-    }
-
-    /// Once the coflow is complete, they only prove copies. A steward of 0.3.0 may
-    /// have let it complete with other bytes.
+    /// Once the coflow is complete, they only prove copies.
     pub fn readings(&mut self, log: &Log, len: u32, record: &Record) -> BTreeMap<FlowId, Digest> {
-        let mut read = BTreeMap::new();
-        if record.verdict == Some(Verdict::Complete) {
-            read.extend(self.batches.iter().flat_map(|it| it.kept_terms()));
-            if !record.fits_readings {
-                return read;
-            }
-        }
-        read.extend(record.unpaged.iter().copied());
-        for page in (0..len).map(|at| log.get(at)).filter(|it| it.is_readings()) {
-            match page.unpack_readings() {
-                Some(page) => read.extend(page),
-                None => self.note_fault(None, undecodable()),
-            }
+        let mut read = self.unpaged_readings(record);
+        let entries = (0..len).map(|at| log.get(at));
+        for page in entries.filter(|it| it.is_readings() && record.heeds_readings()) {
+            self.add_readings(page, &mut read);
         }
         read
+    }
+
+    pub(super) fn unpaged_readings(&self, record: &Record) -> BTreeMap<FlowId, Digest> {
+        let is_complete = record.verdict == Some(Verdict::Complete);
+        let kept = (self.batches.iter().filter(|_| is_complete)).flat_map(|it| it.kept_terms());
+        let unpaged = record.unpaged.iter().filter(|_| record.heeds_readings());
+        kept.chain(unpaged.copied()).collect()
+    }
+
+    pub(super) fn add_readings(&mut self, page: &Entry, read: &mut BTreeMap<FlowId, Digest>) {
+        match page.unpack_readings() {
+            Some(page) => read.extend(page),
+            None => self.note_fault(None, undecodable()),
+        }
     }
 
     /// A batch that cannot be read fails the coflow, which must never complete without it.
@@ -345,7 +214,7 @@ impl Crew {
         batch
     }
 
-    fn join(
+    pub(super) fn join(
         &mut self,
         cx: &mut Context,
         record: &Record,

@@ -10,8 +10,6 @@ use super::{Crew, MemberView};
 use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::Log;
-use crate::control::shares::routes::{Plans, Routed};
-use crate::control::shares::sizes;
 use crate::{FlowId, HostId, Nanos, Run, Ticket};
 
 /// Each pause between two rounds is this many times the last.
@@ -123,8 +121,8 @@ impl Crew {
     }
 
     /// `senders` must be in order.
-    pub(super) fn flows_of(&self, log: &Log, senders: &[HostId]) -> Option<Flows> {
-        let (plans, mut flows) = (Plans::of(log, self.shared).ok()?, Flows::new());
+    pub(super) fn flows_of(&mut self, log: &Log, senders: &[HostId]) -> Option<Flows> {
+        let (layouts, mut flows) = (self.layouts.get_or_insert_default(), Flows::new());
         for position in 0..self.shared {
             let Some(batch) = log.get(position).batch_number() else {
                 continue;
@@ -132,17 +130,11 @@ impl Crew {
             if log.dropped_at(batch).is_some_and(|at| at < self.shared) {
                 continue;
             }
-            for (first, group) in sizes::groups(&Routed::of(log, self.shared, &plans, batch)?) {
-                let rows = group
-                    .senders
-                    .iter()
-                    .zip((first..).step_by(group.receivers.len()));
-                for (sender, first) in rows.filter(|row| senders.binary_search(&row.0.host).is_ok())
-                {
-                    for (receiver, index) in group.receivers.iter().zip(first..) {
-                        let of_pair = flows.entry(receiver.host).or_default().entry(sender.host);
-                        of_pair.or_default().push(FlowId { batch, index });
-                    }
+            let rows = layouts.get(log, self.shared, batch)?.rows();
+            for row in rows.filter(|row| senders.binary_search(&row.sender).is_ok()) {
+                for (&receiver, index) in row.receivers.iter().zip(row.first..) {
+                    let of_pair = flows.entry(receiver).or_default().entry(row.sender);
+                    of_pair.or_default().push(FlowId { batch, index });
                 }
             }
         }

@@ -14,7 +14,7 @@ use crate::control::context::turns::most_readings;
 use crate::control::context::{Context, Stewardship};
 use crate::control::record::receipt::{Finish, Receipt};
 use crate::control::record::sums::{SourceSum, Summand, Summands};
-use crate::control::record::{Log, Saved};
+use crate::control::record::{Entry, Log, Saved};
 use crate::sparse::Sparse;
 use crate::{HostId, Nanos, earlier};
 
@@ -289,27 +289,32 @@ impl Crew {
 pub struct Written {
     /// Each receiver's summands, and its `Finished` if that stands.
     pub receivers: BTreeMap<HostId, (Vec<Summand>, Option<Finish>)>,
-    pub firsts: Vec<SourceSum>,
 }
 
 impl Written {
     pub fn of(log: &Log, len: u32) -> Self {
         let mut this = Self::default();
-        let pages = (0..len).filter_map(|at| log.get(at).unpack_receipts());
-        for receipt in pages.flatten() {
+        (0..len).for_each(|at| drop(this.take(log.get(at))));
+        this
+    }
+
+    /// Takes the log's next entry. Returns the senders' sums that it has.
+    pub fn take(&mut self, entry: &Entry) -> Vec<SourceSum> {
+        let mut firsts = Vec::new();
+        for receipt in entry.unpack_receipts().unwrap_or_default() {
             match receipt {
                 Receipt::Finished(host, finish) => {
-                    this.receivers.entry(host).or_default().1 = Some(finish)
+                    self.receivers.entry(host).or_default().1 = Some(finish)
                 }
                 Receipt::Summands(host, summands) => {
-                    let (list, finish) = this.receivers.entry(host).or_default();
+                    let (list, finish) = self.receivers.entry(host).or_default();
                     summands.add_to(list);
                     *finish = None;
                 }
-                Receipt::TakenBack(host) => this.receivers.entry(host).or_default().1 = None,
-                Receipt::Firsts(sums) => this.firsts.extend(sums),
+                Receipt::TakenBack(host) => self.receivers.entry(host).or_default().1 = None,
+                Receipt::Firsts(sums) => firsts.extend(sums),
             }
         }
-        this
+        firsts
     }
 }

@@ -12,7 +12,7 @@ use crate::control::context::Context;
 use crate::control::message::Order;
 use crate::control::record::receipt::Reopening;
 use crate::control::record::sums::SourceSum;
-use crate::control::record::{Log, Record};
+use crate::control::record::{Entry, Record};
 use crate::sparse::Sparse;
 use crate::{Digest, FlowId, HostId};
 
@@ -51,11 +51,10 @@ impl Reopenings {
 }
 
 impl Crew {
-    pub(super) fn recall_reopenings(&mut self, log: &Log) {
-        for position in 0..self.shared {
-            for reopening in log.get(position).unpack_reopenings().unwrap_or_default() {
-                (self.reopenings.get_or_insert_default()).note(position, reopening);
-            }
+    /// Takes those of the log's entry at this position, if it has any.
+    pub(super) fn recall_reopenings(&mut self, position: u32, entry: &Entry) {
+        for reopening in entry.unpack_reopenings().unwrap_or_default() {
+            (self.reopenings.get_or_insert_default()).note(position, reopening);
         }
     }
 

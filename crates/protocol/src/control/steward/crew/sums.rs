@@ -10,6 +10,7 @@ use super::receipts::Receipts;
 use super::reopenings::Noted;
 use super::{Crew, Mark, MemberView};
 use crate::control::context::Context;
+use crate::control::context::turns::Pause;
 use crate::control::message::Order;
 use crate::control::record::sums::{MOST_NARROW_FLOWS, SourceSum, Summand, Sums};
 use crate::control::shares::sizes::Fan;
@@ -28,6 +29,8 @@ pub struct Gathering {
     pub firsts: Sparse<BTreeMap<FlowId, Digest>>,
     /// From a comparison that gave no verdict, until anything that it rested on changes.
     impasse: Option<Box<Impasse>>,
+    /// For the next comparison, until the same.
+    summing: Option<Box<Summing>>,
     pub receipts: Receipts,
     /// The batches that have been dropped.
     left_out: Sparse<BTreeSet<u32>>,
@@ -75,8 +78,9 @@ impl Gathering {
 
     pub fn leave_out(&mut self, batch: u32) {
         if self.left_out.edit(|all| all.insert(batch)) {
-            self.fans
-                .edit(|all| all.retain(|fan| fan.first.batch != batch));
+            let start = self.fans.partition_point(|fan| fan.first.batch < batch);
+            let end = self.fans.partition_point(|fan| fan.first.batch <= batch);
+            self.fans.edit(|all| drop(all.drain(start..end)));
         }
     }
 
@@ -104,32 +108,78 @@ impl Gathering {
 
     /// The sums, in order, of the sources whose flows all have terms in these receivers' lists.
     pub fn received<'a>(&self, lists: impl Iterator<Item = &'a [Summand]>) -> Vec<SourceSum> {
-        let mut terms = Vec::new();
-        for list in lists {
-            let mut list = list.to_vec();
-            list.sort_unstable_by_key(|it| it.0);
-            let flows = list.chunk_by(|a, b| a.0 == b.0);
-            let flows = flows.map(|parts| (parts[0].0, total(parts)));
-            let counts =
-                |it: &Summand| it.1 != Digest::default() && !self.left_out.contains(&it.0.batch);
-            terms.extend(flows.filter(counts));
+        let mut summing = Summing::default();
+        lists.for_each(|list| summing.take(self, list));
+        while let Some((_, terms)) = summing.heaps.pop_first() {
+            summing.add_up(self, terms);
         }
+        summing.sums
+    }
+}
+
+/// About how long it takes to sort a term.
+const TERM_WORK: Nanos = 50;
+/// A heap has the terms of the sources that begin within so many flows.
+const HEAP_FLOWS: u32 = 16_384;
+
+/// Works out what is [received](Gathering::received), in steps.
+#[derive(Default)]
+pub struct Summing {
+    /// How many lists it has taken.
+    lists: usize,
+    heaps: BTreeMap<(u32, u32), Vec<Summand>>,
+    sums: Vec<SourceSum>,
+}
+
+impl Summing {
+    /// The lists must be the same at each call.
+    pub fn go_on<'a>(
+        &mut self,
+        cx: &mut Context,
+        gathering: &Gathering,
+        lists: impl Iterator<Item = &'a [Summand]>,
+    ) -> Result<Vec<SourceSum>, Pause> {
+        for list in lists.skip(self.lists) {
+            if !list.is_empty() {
+                cx.spend(2 * TERM_WORK * list.len() as u64)?;
+            }
+            self.take(gathering, list);
+        }
+        while let Some(heap) = self.heaps.first_entry() {
+            cx.spend(TERM_WORK * heap.get().len() as u64)?;
+            let terms = heap.remove();
+            self.add_up(gathering, terms);
+        }
+        Ok(std::mem::take(&mut self.sums))
+    }
+
+    fn take(&mut self, gathering: &Gathering, list: &[Summand]) {
+        self.lists += 1;
+        let mut list = list.to_vec();
+        list.sort_unstable_by_key(|it| it.0);
+        for parts in list.chunk_by(|a, b| a.0 == b.0) {
+            let (flow, term) = (parts[0].0, total(parts));
+            if term != Digest::default() && !gathering.left_out.contains(&flow.batch) {
+                let key = (flow.batch, gathering.source_of(flow).0.index / HEAP_FLOWS);
+                self.heaps.entry(key).or_default().push((flow, term));
+            }
+        }
+    }
+
+    fn add_up(&mut self, gathering: &Gathering, mut terms: Vec<Summand>) {
         terms.sort_by_key(|it| it.0);
         // A receipt may have a flow that has moved since.
         terms.dedup_by_key(|it| it.0);
-        let (mut sums, mut rest) = (Vec::new(), &terms[..]);
+        let mut rest = &terms[..];
         while let Some(&(flow, _)) = rest.first() {
-            let (first, width) = self.source_of(flow);
-            let is_its = |it: &&Summand| {
-                it.0.batch == first.batch && ((it.0.index - first.index) as usize) < width
-            };
+            let (first, width) = gathering.source_of(flow);
+            let is_its = |it: &&Summand| ((it.0.index - first.index) as usize) < width;
             let count = rest.iter().take_while(is_its).count();
             if count == width {
-                sums.push((first, total(&rest[..count])));
+                self.sums.push((first, total(&rest[..count])));
             }
             rest = &rest[count..];
         }
-        sums
     }
 }
 
@@ -188,7 +238,11 @@ impl Crew {
 
     /// Something that the last comparison rested on has changed.
     pub(super) fn compare_again(&mut self) {
-        if (self.gathering.as_mut()).is_some_and(|it| it.impasse.take().is_some()) {
+        let Some(gathering) = &mut self.gathering else {
+            return;
+        };
+        gathering.summing = None;
+        if gathering.impasse.take().is_some() {
             (self.members).edit_each(|it| it.is_questioned, |it| it.is_questioned = false);
         }
     }
@@ -223,10 +277,27 @@ impl Crew {
 
     /// Once every receiver has given its own sum, the sources' in order. If those are not to hand,
     /// or show two versions of a source, it asks for what would settle that.
-    pub fn take_sums(&mut self, cx: &mut Context) -> Option<Vec<SourceSum>> {
+    pub fn take_sums(&mut self, cx: &mut Context) -> Result<Option<Vec<SourceSum>>, Pause> {
+        let mut received = Vec::new();
+        if let Some(gathering) = self.gathering.as_mut().filter(|it| it.impasse.is_none()) {
+            let mut summing = gathering.summing.take().unwrap_or_default();
+            let lists = self.members.iter().map(MemberView::summands);
+            let outcome = summing.go_on(cx, gathering, lists);
+            gathering.summing = outcome.is_err().then_some(summing);
+            received = outcome?;
+        }
+        Ok(self.settle_sums(cx, received))
+    }
+
+    fn settle_sums(
+        &mut self,
+        cx: &mut Context,
+        received: Vec<SourceSum>,
+    ) -> Option<Vec<SourceSum>> {
         let known = self.gathering.as_mut()?.impasse.take();
         let mut impasse = known.unwrap_or_else(|| {
-            let comparison = self.compare(self.gathering.as_ref().expect("it was just seen"));
+            let gathering = self.gathering.as_ref().expect("it was just seen");
+            let comparison = self.compare(gathering, received);
             // A sender's sum, or its offers of other bytes, may be on their way.
             let pause = match &comparison {
                 Comparison::Differs(senders) if !senders.is_empty() => cx.link().patience(),
@@ -285,8 +356,7 @@ impl Crew {
         Some(sums)
     }
 
-    fn compare(&self, gathering: &Gathering) -> Comparison {
-        let mut sums = gathering.received(self.members.iter().map(MemberView::summands));
+    fn compare(&self, gathering: &Gathering, mut sums: Vec<SourceSum>) -> Comparison {
         let noted = self.reopenings.iter().flat_map(|it| &it.noted);
         let differing = noted.filter(|(first, noted)| {
             sum_of(&sums, **first).is_some_and(|received| received != noted.sum)

@@ -533,11 +533,6 @@ impl Crew {
         self.sort_by_lot(log, &runs)
     }
 
-    pub(super) fn sort_by_lot(&mut self, log: &Log, runs: &[Run]) -> BTreeMap<HostId, Vec<FlowId>> {
-        let len = self.shared;
-        self.holders_mut().receivers.sort(log, len, runs)
-    }
-
     /// Whether there is nothing to give up: the host has left the cluster, or has refused the copy.
     pub(super) fn is_void(&self, cx: &Context, record: &Record, place: Place) -> bool {
         let view = self.view_at(place);

@@ -106,15 +106,12 @@ impl Crew {
         record: &Record,
         mut rest: Supply,
     ) {
-        let (len, runs) = (self.shared, std::mem::take(&mut rest.flows));
-        let lots = match self.holders.as_mut().filter(|it| !it.formers.is_empty()) {
-            Some(holders) => Vec::from_iter(
-                holders
-                    .receivers
-                    .sort(log, len, &runs)
-                    .into_iter()
-                    .map(|it| (it.0, Run::cover(it.1))),
-            ),
+        let runs = std::mem::take(&mut rest.flows);
+        let lots = match self.holders.as_ref().filter(|it| !it.formers.is_empty()) {
+            Some(_) => {
+                let lots = self.sort_by_lot(log, &runs).into_iter();
+                Vec::from_iter(lots.map(|it| (it.0, Run::cover(it.1))))
+            }
             None => vec![(rest.lot, runs)],
         };
         // The others are asked for again.

@@ -29,10 +29,11 @@ pub use self::probes::Probing;
 pub use self::review::too_few_hosts;
 use self::search::Search;
 use self::siblings::Proof;
+use super::Crew;
 use super::dealing::parts_of;
-use super::{Crew, Phase};
 use crate::control::chain::Epoch;
 use crate::control::context::Context;
+use crate::control::context::turns::{Chore, Pause};
 use crate::control::link::Watch;
 use crate::control::message::{Excuse, Message, Order, Report, Share, ToMember};
 use crate::control::record::holdings::LotCopy;
@@ -40,7 +41,6 @@ use crate::control::record::{Log, Record};
 use crate::control::shares::routes::{Plans, Routed};
 use crate::control::shares::survey::Survey;
 use crate::control::shares::{Part, Receives, sizes};
-use crate::control::steward::receivers::Receivers;
 use crate::request::{Error, Verdict};
 use crate::transport::{Line, Load, Stake};
 use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
@@ -55,6 +55,10 @@ pub struct Holders {
     lot_of: BTreeMap<u64, HostId>,
     /// How much of the log `lots` has, and which write their copies are from.
     surveyed: u32,
+    /// The log's reroutes, while a survey is under way. Whether it has found anything, or a reroute, that is yet to be acted on.
+    plans: Option<Box<Plans>>,
+    has_news: bool,
+    is_rerouted: bool,
     followed: Option<u32>,
     /// The chain's epoch at the last look, and whether there was a verdict.
     era: (Epoch, bool),
@@ -81,7 +85,6 @@ pub struct Holders {
     leavers: BTreeMap<HostId, Leaver>,
     /// The lots that have a past.
     formers: BTreeSet<HostId>,
-    receivers: Receivers,
     gate: Gate,
     /// By the holder that lacks the flows, and whether it has asked.
     searches: BTreeMap<(HostId, Ticket, bool), Search>,
@@ -195,17 +198,23 @@ fn stake_out(parts: &mut [Part], line: &mut Option<Line>) {
 
 impl Holders {
     /// Brings the lots up to the first `len` entries of the log.
-    fn survey(&mut self, log: &Log, len: u32) {
-        if (self.surveyed..len).any(|at| log.get(at).is_reroute()) {
-            self.surveyed = 0;
+    fn survey(&mut self, cx: &mut Context, log: &Log, len: u32) -> Result<(), Pause> {
+        if self.plans.is_none() && (self.surveyed..len).any(|at| log.get(at).is_reroute()) {
+            (self.surveyed, self.is_rerouted) = (0, true);
             for (&name, lot) in &mut self.lots {
                 (lot.parts, lot.past, lot.flows, lot.work) = Default::default();
                 self.stirred.insert(name);
             }
         }
-        let plans = Plans::of(log, len).unwrap_or_default();
-        for position in std::mem::replace(&mut self.surveyed, len)..len {
+        let plans = self.plans.take();
+        let plans = plans.unwrap_or_else(|| Plans::of(log, len).unwrap_or_default().into());
+        for position in self.surveyed..len {
             let entry = log.get(position);
+            if entry.batch_number().is_some() && cx.spend(3 * plans.work_on(entry)).is_err() {
+                self.plans = Some(plans);
+                return Err(Pause);
+            }
+            (self.surveyed, self.has_news) = (position + 1, true);
             self.may_have_versions |= entry.is_reroute() || entry.is_reopenings();
             let batch = (entry.batch_number()).and_then(|it| Routed::of(log, len, &plans, it));
             self.survey_past(log, &plans, position);
@@ -232,10 +241,12 @@ impl Holders {
                 );
                 (lot.flows, lot.work) =
                     (lot.flows + load.flows, lot.work.saturating_add(load.work()));
+                cx.charge_step(part.work());
                 lot.parts.push(part);
                 self.stirred.insert(name);
             }
         }
+        Ok(())
     }
 
     fn keep_batches(&mut self, is_kept: impl Fn(u32) -> bool) {
@@ -354,7 +365,13 @@ impl CopyView {
 
 impl Crew {
     /// Passes on to the holders what the keepers have chosen in this write.
-    pub fn direct_holders(&mut self, cx: &mut Context, log: &Log, record: &Record, write: u32) {
+    pub fn direct_holders(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        record: &Record,
+        write: u32,
+    ) -> Result<(), Pause> {
         let is_complete = record.verdict == Some(Verdict::Complete);
         if is_complete && self.has_leaver {
             // A mere sender is otherwise never told, and would not know that it can go.
@@ -370,7 +387,7 @@ impl Crew {
             && !has_leaver
             && log.reroutes().is_empty()
         {
-            return;
+            return Ok(());
         } else if (record.failure().is_some()
             || record.has_gone_back()
             || (is_complete && self.batches.is_some()))
@@ -379,12 +396,11 @@ impl Crew {
             self.holders_mut().read = Some(self.readings(log, self.shared, record));
         }
         let holders = self.holders.get_or_insert_default();
-        let is_rerouted = (holders.surveyed..self.shared).any(|at| log.get(at).is_reroute());
-        let has_news = holders.surveyed < self.shared;
-        if has_news {
+        if holders.surveyed < self.shared {
             holders.may_have_versions |= record.unnoted_below > 0;
-            holders.survey(log, self.shared);
+            holders.survey(cx, log, self.shared)?;
         }
+        let has_news = std::mem::take(&mut holders.has_news);
         if (has_news || !holders.era.1) && record.verdict.is_some() && self.batches.is_some() {
             // Its other batches have been dropped or will never be served, so no copy gets them.
             holders.keep_batches(|it| log.keeps(it));
@@ -394,6 +410,9 @@ impl Crew {
         }
         if cx.may_begin_chore() {
             holders.stirred.append(&mut holders.unrepaired);
+        } else if !holders.unrepaired.is_empty() {
+            // Its turn may have come during a pause.
+            cx.queue_chore(Chore::Repair(self.id));
         }
         // A holder may have left, or be in another rack. A verdict changes what each lot needs.
         let era = (cx.chain().epoch(), record.verdict.is_some());
@@ -402,7 +421,9 @@ impl Crew {
         }
         if holders.followed.replace(write) != Some(write) {
             self.follow_holdings(cx, log, record);
+            cx.unless_paused()?;
         }
+        let is_rerouted = std::mem::take(&mut self.holders_mut().is_rerouted);
         if has_leaver {
             self.follow_departures(cx, log, record);
         }
@@ -427,6 +448,7 @@ impl Crew {
         }
         self.tend_proofs(cx, log);
         self.tend_searches(cx, record);
+        Ok(())
     }
 
     fn view_at(&self, place: Place) -> Option<&CopyView> {
@@ -539,9 +561,7 @@ impl Crew {
             .map(|it| it.host)
             .filter(|_| record.verdict == Some(Verdict::Complete));
         let changed = BTreeSet::from_iter(hosts.filter(is_back).chain(relieved));
-        if !changed.is_empty() {
-            self.share_again(cx, log, record, Phase::Admitted, |it| changed.contains(&it));
-        }
+        _ = self.share_again(cx, log, record, changed);
         for (name, ticket) in dropped {
             self.stop_feeding(cx, record, name, ticket);
         }

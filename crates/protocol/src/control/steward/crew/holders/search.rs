@@ -139,12 +139,11 @@ impl Crew {
         question: Option<u64>,
         flows: &[Run],
     ) {
-        let len = self.shared;
         match (&mut self.holders, question) {
             (Some(holders), _) => {
                 let search = Search {
                     question,
-                    flows: holders.receivers.sort(log, len, flows),
+                    flows: (self.layouts.get_or_insert_default()).sort(log, self.shared, flows),
                     asked: BTreeMap::new(),
                     until: cx.now() + 8 * cx.link().patience(),
                 };

@@ -13,8 +13,6 @@ use crate::control::context::Context;
 use crate::control::message::ToMember;
 use crate::control::record::choice::choice_that_makes;
 use crate::control::record::{Log, Reading, Record};
-use crate::control::shares::routes::{Plans, Routed};
-use crate::control::shares::sizes;
 use crate::{Digest, FlowId, HostId, Nanos, Run, Ticket};
 
 /// It comes before the [search](super::search) for the same question.
@@ -68,22 +66,17 @@ impl Crew {
     }
 
     /// Those whose sums are recorded. The flows must be in order.
-    fn sources_with(&self, log: &Log, record: &Record, flows: &[FlowId]) -> Vec<(Run, Digest)> {
-        let plans = Plans::of(log, self.shared).unwrap_or_default();
+    fn sources_with(&mut self, log: &Log, record: &Record, flows: &[FlowId]) -> Vec<(Run, Digest)> {
         let (sums, mut sources) = (
             BTreeMap::from_iter(record.sums.of(log, flows)),
             BTreeSet::new(),
         );
-        for flows in flows.chunk_by(|a, b| a.batch == b.batch) {
-            let batch = Routed::of(log, self.shared, &plans, flows[0].batch);
-            let groups = Vec::from_iter(batch.iter().flat_map(sizes::groups));
-            for &flow in flows {
-                let before = &groups[..groups.partition_point(|it| it.0 <= flow.index)];
-                sources.extend(before.last().map(|(start, group)| {
-                    let count = group.receivers.len() as u32;
-                    let index = flow.index - (flow.index - start) % count;
-                    (FlowId { index, ..flow }, count)
-                }));
+        let layouts = self.layouts.get_or_insert_default();
+        for &flow in flows {
+            let layout = layouts.get(log, self.shared, flow.batch);
+            if let Some(row) = layout.and_then(|it| it.row_of(flow.index)) {
+                let index = row.first;
+                sources.insert((FlowId { index, ..flow }, row.receivers.len() as u32));
             }
         }
         let with_sum = |(first, count)| {
