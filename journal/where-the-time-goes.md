@@ -137,3 +137,18 @@ gains are not the code's alone. Every byte of all four runs was read back and wa
 
 A wide stage counts a tenth of its bytes as lost on a network that loses none, and no run on one machine shows that.
 How long do datagrams take between these machines while such a stage runs, and how fast does plain TCP move the same bytes between them? A quarter of the size is enough for that.
+
+### What it showed
+
+785fc937 ran 1,000 senders on 25 machines of three cores, and 50 receivers on 25 of two, without LTO. Machines lost 4 to 14% of their time to the hypervisor on average, and the worst 47%. Each figure is of one run. The bytes of the first four runs were compared, and were right.
+
+| Run | Limit, ms | At `link.gbps = 0.4` | At 1.6 |
+|---|---|---|---|
+| 1,000 by 50 flows of 10 kB | 350 | 1,724, 1,390, 2,345 and 1,326 | 1,908 and 1,288 |
+| The same, of 40 kB | 1,873 | 3,508 | 3,077 |
+| 15,000 stages an hour | 37 | 186 | 94 |
+
+- **The network loses nothing, but has a long tail.** All but one of 220,000 pings were answered. Their median, 90% and 99% were 3, 6 and 14 ms at rest, and 5, 28 and 70 during a wide stage.
+- **The "lost" bytes are late ones.** 7 to 13% were counted as lost, and under 1% came twice. About 8% of the grants lapsed, since their timeout lay inside that tail.
+- **Plain TCP moved 80 MB to each receiver's machine in 0.44 s,** with no disk. That is 1.45 Gbps, so the limit's 0.8 Gbps flatters Tagflow on these machines.
+- **Cores matter too.** A sender's worker took 550 to 850 us and nine wake-ups for each flow of 10 kB, with a flat profile: 40 daemons on three cores always wake to cold caches. That alone is 0.4 to 0.55 s of a machine, above the stage's limit.
