@@ -1,9 +1,9 @@
 //! One tenant takes all that it can of a limit, and another is served all the same.
 
-use tagflow_protocol::control::Config;
+use tagflow_protocol::control::{Config, Quota};
 use tagflow_protocol::manifest::{Batch, Source};
-use tagflow_protocol::request::{Call, Code, Response};
-use tagflow_protocol::{CoflowId, MILLISECOND};
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::{CoflowId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
 
@@ -201,4 +201,68 @@ fn of_the_disk_unless_a_quota_says_otherwise() {
     cluster.on(2, |host, _| host.set_limits(limits));
     cluster.caller.tenant = "hog".into();
     assert_eq!(flows_to_2(&mut cluster, 16), Ok(16));
+}
+
+/// Host 2 has room for a hundred flows.
+fn with_hogs_quota(quota: Quota) -> Cluster {
+    let mut cluster = shared(Config::default());
+    cluster.limits.quotas.insert("hog".into(), quota);
+    let limits = cluster.limits.clone();
+    cluster.on(2, |host, _| host.set_limits(limits));
+    cluster.capacities.insert(2, 100 * FLOW_BYTES);
+    cluster.report_space(2);
+    cluster
+}
+
+fn undeclared(from: &[u32]) -> Batch {
+    let mut batch = shuffle(from, &[2]);
+    let group = &mut batch.groups[0];
+    group.receivers[0].bytes = None;
+    for sender in &mut group.senders {
+        (sender.bytes, sender.late) = (None, sender.host == 1);
+    }
+    batch
+}
+
+#[test]
+fn of_the_room_that_undeclared_coflows_look_set_to_need() {
+    for (quota, left) in [(Some(20), 80), (None, 10), (Some(1_000), 10)] {
+        let (bytes, coflows) = (quota.map(|flows| flows * FLOW_BYTES), None);
+        let mut cluster = with_hogs_quota(Quota { bytes, coflows });
+        for _ in 0..10 {
+            cluster.submit(0, undeclared(&[3, 1, 1, 1, 1, 1, 1, 1, 1, 1]));
+        }
+        cluster.sleep(SECOND);
+        cluster.caller.tenant = "other".into();
+        let id = cluster.submit(0, undeclared(&vec![3; left * 3 / 4]));
+        let verdict = cluster.ok(0, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete), "{quota:?}");
+    }
+}
+
+#[test]
+fn of_a_receiver_that_first_hears_from_a_second_steward() {
+    for (coflows, is_independent, most) in [(None, false, 8), (None, true, 8), (Some(3), false, 3)]
+    {
+        let bytes = None;
+        let mut cluster = with_hogs_quota(Quota { bytes, coflows });
+        cluster.caller.is_independent = is_independent;
+        cluster.network.cuts.extend((0..20).map(|host| (host, 2)));
+        let ids = [(); 10].map(|()| {
+            let (id, number, batch) = (cluster.id(), 0, shuffle(&[3; 10], &[2]));
+            cluster.ok(4, id, open());
+            cluster.ok_unbound(4, id, Call::Add { number, batch });
+            id
+        });
+        cluster.kill(4);
+        cluster.network.cuts.clear();
+        let saved = ids.map(|id| {
+            cluster.call(0, id, Call::Seal);
+            cluster.ok(0, id, Call::Wait).flows_saved
+        });
+        assert_eq!(saved.iter().sum::<u64>(), 10 * most, "{saved:?}");
+        assert_eq!(cluster.stored_bytes(2), 10 * most * FLOW_BYTES);
+        cluster.caller.is_independent = false;
+        serves_another_tenant(&mut cluster);
+    }
 }

@@ -111,11 +111,14 @@ impl Claims {
         self.total = self.total + u128::from(claim) - u128::from(old.unwrap_or(0));
     }
 
-    /// Whether older coflows leave `more` of `room`. A claim that cannot be met holds up no one.
-    fn leave(&self, ticket: Ticket, more: u64, room: u64) -> bool {
+    /// What older coflows leave of `room`. A claim that cannot be met holds up no one.
+    fn left(&self, ticket: Ticket, room: u64) -> u64 {
         let older = self.by_age.range(..ticket).map(|(_, &claim)| claim);
-        self.total + u128::from(more) <= room.into()
-            || more <= older.fold(room, |room, claim| room.checked_sub(claim).unwrap_or(room))
+        older.fold(room, |room, claim| room.checked_sub(claim).unwrap_or(room))
+    }
+
+    fn leave(&self, ticket: Ticket, more: u64, room: u64) -> bool {
+        self.total + u128::from(more) <= room.into() || more <= self.left(ticket, room)
     }
 }
 
@@ -128,6 +131,12 @@ struct Usage {
     source_bytes: u64,
     coflows: u64,
     claims: Claims,
+}
+
+impl Usage {
+    fn held(&self) -> u64 {
+        self.bytes.try_into().unwrap_or(u64::MAX)
+    }
 }
 
 /// What the driver last said of the disk.
@@ -150,7 +159,8 @@ pub struct Ledger {
     source_bytes: u64,
     /// The coflows that `reserved` is for.
     pub reserving: BTreeSet<Ticket>,
-    claims: Claims,
+    /// The sum of all tenants' claims.
+    claimed: u128,
     flows: u64,
     weighed: u64,
     coflows: usize,
@@ -185,7 +195,7 @@ impl Ledger {
         for (tenant, usage) in &self.tenants {
             let account = accounts.of(tenant);
             (account.coflows, account.flows) = (usage.coflows, usage.flows);
-            account.bytes = usage.bytes.try_into().unwrap_or(u64::MAX);
+            account.bytes = usage.held();
         }
     }
 
@@ -195,7 +205,7 @@ impl Ledger {
             |of: fn(Charge) -> u64| charges.values().map(|&c| u128::from(of(c))).sum::<u128>();
         assert_eq!(self.coflows, charges.len());
         assert_eq!(self.reserved, sum(Charge::reserved));
-        assert_eq!(self.claims.total, sum(Charge::claim));
+        assert_eq!(self.claimed, sum(Charge::claim));
         assert_eq!(u128::from(self.flows), sum(|charge| charge.flows));
         assert_eq!(u128::from(self.weighed), sum(Charge::weighed));
         assert_eq!(
@@ -238,7 +248,7 @@ impl Ledger {
             usage.coflows = usage.coflows + u64::from(new.is_some()) - u64::from(old.is_some());
             if is.claim() != was.claim() {
                 usage.claims.set(ticket, is.claim());
-                self.claims.set(ticket, is.claim());
+                self.claimed = self.claimed + u128::from(is.claim()) - u128::from(was.claim());
             }
             if usage.coflows == 0 {
                 self.tenants.remove(tenant);
@@ -386,19 +396,22 @@ impl Ledger {
         (more, tables): (u64, u64),
         undeclared: Option<Ticket>,
     ) -> Result<(), Error> {
-        let lack = |room, claims: Option<&Claims>| match undeclared.zip(claims) {
-            _ if more > room => Some(format!("{more} more are wanted")),
-            Some((ticket, claims)) if !claims.leave(ticket, more, room) => {
-                Some("older coflows of undeclared size look set to need them".into())
+        let usage = tenant.and_then(|it| self.tenants.get(it));
+        let lack = |room: u64, claimed_by_others: u64| {
+            let left = room - claimed_by_others;
+            let is_claimed = |(ticket, it): (_, &Usage)| !it.claims.leave(ticket, more, left);
+            if more > room {
+                Some(format!("{more} more are wanted"))
+            } else {
+                (more > left || undeclared.zip(usage).is_some_and(is_claimed))
+                    .then(|| "older coflows of undeclared size look set to need them".into())
             }
-            _ => None,
         };
         if let Some(tenant) = tenant
             && let Some(most) = cx.config().quota(tenant).bytes
         {
-            let usage = self.tenants.get(tenant);
-            let room = u128::from(most).saturating_sub(usage.map_or(0, |usage| usage.bytes)) as u64;
-            if let Some(lack) = lack(room, usage.map(|usage| &usage.claims)) {
+            let room = most.saturating_sub(usage.map_or(0, Usage::held));
+            if let Some(lack) = lack(room, 0) {
                 let reason =
                     format!("allows tenant {tenant:?} {most} bytes; {room} are left, and {lack}");
                 return Err(refusal(cx, Code::OverQuota, reason, Lasts::ForNow));
@@ -408,13 +421,15 @@ impl Ledger {
         if self.free() == 0 {
             Err(self.no_space(cx, 0))
         } else if let room = room.saturating_sub(tables)
-            && let Some(lack) = lack(room, Some(&self.claims))
+            && let contested = undeclared.filter(|_| self.claimed + u128::from(more) > room.into())
+            && let others = contested.map_or(0, |it| self.claimed_by_others(cx, tenant, it, room))
+            && let Some(lack) = lack(room, others)
         {
             let reason = format!("has room on its disk for {room} bytes, and {lack}");
             Err(refusal(cx, Code::NoSpace, reason, Lasts::ForNow))
         } else if let Some(tenant) = tenant
             && let Some(room) = self.left_of_portion(cx, tenant, room)
-            && let Some(lack) = lack(room, self.tenants.get(tenant).map(|usage| &usage.claims))
+            && let Some(lack) = lack(room, 0)
         {
             let reason = format!(
                 "has {room} bytes left of tenant {tenant:?}'s portion of its disk, and {lack}"
@@ -425,16 +440,34 @@ impl Ledger {
         }
     }
 
+    /// How much of the disk's `room` other tenants' older coflows expect to need. Together a tenant's claims
+    /// count for no more than its quota and its portion would let it take, so none touches what is set aside.
+    fn claimed_by_others(
+        &self,
+        cx: &Context,
+        tenant: Option<&str>,
+        ticket: Ticket,
+        room: u64,
+    ) -> u64 {
+        let (config, all) = (cx.config(), self.held());
+        let others = self.tenants.iter().filter(|it| Some(&**it.0) != tenant);
+        others.fold(0, |claimed, (name, usage)| {
+            let beside = (all - usage.held()).saturating_add(claimed);
+            let portion = config.portion(all.saturating_add(room), beside);
+            let most = portion.min(config.quota(name).bytes.unwrap_or(u64::MAX));
+            let most = most.saturating_sub(usage.held()).min(room - claimed);
+            claimed + (most - usage.claims.left(ticket, most))
+        })
+    }
+
+    fn held(&self) -> u64 {
+        (self.tenants.values().map(Usage::held)).fold(0, u64::saturating_add)
+    }
+
     /// How much of the disk's `room` a tenant may take. A quota, which an operator chose, stands in
     /// for this.
     fn left_of_portion(&self, cx: &Context, tenant: &str, room: u64) -> Option<u64> {
-        let bytes = |usage: &Usage| u64::try_from(usage.bytes).unwrap_or(u64::MAX);
-        let own = self.tenants.get(tenant).map_or(0, bytes);
-        let all = self
-            .tenants
-            .values()
-            .map(bytes)
-            .fold(0, u64::saturating_add);
+        let (own, all) = (self.tenants.get(tenant).map_or(0, Usage::held), self.held());
         let portion = cx.config().portion(all.checked_add(room)?, all - own);
         (cx.config().quota(tenant).bytes.is_none()).then(|| portion.saturating_sub(own))
     }

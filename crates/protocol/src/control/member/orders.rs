@@ -154,6 +154,7 @@ impl Members {
             self.leave_for(cx, net, ticket, &moved_away(cx));
         }
         let repeat = self.check_is_repeat(cx, ticket, (&brief, &share));
+        let mut excess = None;
         match self.members.get(&ticket) {
             Some(member) if member.tie.leader() > Some(brief.ballot) => {
                 return;
@@ -169,8 +170,12 @@ impl Members {
                     self.drop_refused_drafts(cx, net, brief.id);
                     admit(self, cx)
                 });
-                if let Some(error) = admitted.err().filter(|_| !brief.again) {
-                    return refuse(cx, ticket, (&brief, &share), error);
+                match admitted {
+                    Err(error) if brief.again && !self.may_judge(ticket, &brief, &error) => {}
+                    // Its saved batches may have to be fetched again.
+                    Err(error) if brief.again && brief.fates.is_some() => excess = Some(error),
+                    Err(error) => return refuse(cx, ticket, (&brief, &share), error),
+                    Ok(()) => {}
                 }
                 self.ask_again(cx, brief.id);
                 let since_ms = cx.start_ageing();
@@ -191,8 +196,20 @@ impl Members {
                 cx.output(Output::Name(ticket, brief.id));
             }
 
-            member.join(cx, all, net, brief, share)
+            member.join(cx, all, net, brief, share);
+            if let Some(error) = excess {
+                member.refuse_newcomers(cx, all, net, &error);
+            }
         });
+    }
+
+    /// Whether a share that may have come before, and of which this host has no record, is held to the limits
+    /// of a new one. It is unless the host has some of its flows, or its coflow may be complete.
+    fn may_judge(&self, ticket: Ticket, brief: &Brief, refusal: &Error) -> bool {
+        let is_open = brief.decision.is_none() && brief.has_gone_back != Some(true);
+        let is_unknown = brief.role.is_none() && !self.all.stored.contains_key(&ticket);
+        // A drain waits for a coflow that was admitted before it.
+        is_open && is_unknown && refusal.code != Code::Draining
     }
 
     fn ask_to_be_listed(&mut self, cx: &mut Context, id: CoflowId, ticket: Ticket) {

@@ -64,6 +64,19 @@ impl Member {
             .err()
     }
 
+    /// Fails an independent coflow's batches that have yet to be saved here.
+    pub fn refuse_newcomers(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        error: &Error,
+    ) {
+        let newcomers = self.batches.iter().flat_map(|it| it.newcomers());
+        self.refuse_batches(newcomers.collect(), error);
+        self.settle(cx, all, net);
+    }
+
     /// Charges for the flows that were found on disk, which have had their room before.
     pub(super) fn keep_room(&mut self, all: &mut Resources, net: &mut Port) {
         self.note_offers(net);
