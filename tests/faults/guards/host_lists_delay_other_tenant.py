@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One tenant's questions about available hosts must not make another tenant's wait for long.
 
 Beside a dead host each `GET /v1/hosts?available=true` takes 2 s, and all tenants stand in one line

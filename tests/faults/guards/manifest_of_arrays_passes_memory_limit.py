@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One request must not take a daemon past its memory, however its JSON is written.
 
 The parser takes `[0,1]` for a flow or a move, and the check of a body's memory counts only `{`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Readers' buffers take about 100 MiB, however many reducers read at once.
 
 A read of partitions first loads the index entries of 64 flows, from each flow's start up to the

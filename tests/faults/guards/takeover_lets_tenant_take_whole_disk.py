@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One tenant may hold 82% of a disk, also if its receiver first hears from a second steward.
 
 While host 3 is down, tenant b submits 104 stages of 1 MB for its disk of 100 MB, with declared

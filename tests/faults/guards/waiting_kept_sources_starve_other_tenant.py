@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
+# Needs a quiet machine
 """One tenant's sources that wait for saved flows must not hold up another tenant's.
 
 Tenant b submits a stage whose maps are late, and a second stage whose late sources name the flows

@@ -45,7 +45,7 @@ impl Client {
     }
 }
 
-fn group(name: impl Hash) -> Group {
+pub fn group(name: impl Hash) -> Group {
     let mut hasher = DefaultHasher::new();
     name.hash(&mut hasher);
     hasher.finish()

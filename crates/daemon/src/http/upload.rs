@@ -4,9 +4,9 @@
 //! `journal/sharing-the-api.md` has the measurements behind its numbers.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -14,7 +14,6 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tagflow_api::{Code, limits};
 use tagflow_protocol::Nanos;
@@ -22,7 +21,8 @@ use tokio::sync::{Mutex as FairMutex, MutexGuard, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::connections::Connection;
-use super::shares::{Allotment, Budget, Client, Group};
+use super::lines::Lines;
+use super::shares::{Allotment, Budget, Client};
 use super::threads::Threads;
 use super::{Refusal, pool};
 use crate::clock::Awake;
@@ -38,6 +38,12 @@ const OBJECT_BYTES: usize = 160;
 const STRING_BYTES: usize = 48;
 /// In place of an object and its keys. One flow's extents cannot be split among batches.
 const EXTENT_BYTES: usize = 96;
+/// The parser also takes a list of values for an object, and that counts for the keys that it spares.
+const ROW_BYTES: usize = OBJECT_BYTES + 4 * STRING_BYTES;
+/// A number in a list.
+const NUMBER_BYTES: usize = 8;
+/// A body that is no manifest has lists of numbers and ranges, which take at most so many times their text.
+const NUMBERS_GROWTH: usize = 3;
 /// Raw bytes of this size are worth [a connection of their own](Connection::widen).
 const WIDE_BODY_BYTES: usize = 1 << 20;
 const UPLOAD_TIME: Duration = Duration::from_secs(30);
@@ -104,11 +110,11 @@ pub struct Uploads {
     threads: Arc<Threads>,
     budget: Budget,
     spare: FairMutex<()>,
-    /// Each group has one upload at a time in the queue of the group around it.
-    queues: Mutex<FxHashMap<Group, Weak<FairMutex<()>>>>,
+    for_spare: Lines,
     waiting: AtomicUsize,
     /// The memory of the bodies that are being parsed, or that wait for the engine.
     parsing: Arc<Semaphore>,
+    for_parsing: Lines,
 }
 
 /// The memory that one body holds.
@@ -123,7 +129,8 @@ impl Uploads {
             threads,
             budget: Budget::new(limits::BODY_BYTES),
             spare: FairMutex::default(),
-            queues: Mutex::default(),
+            for_spare: Lines::default(),
+            for_parsing: Lines::default(),
             waiting: AtomicUsize::new(0),
             parsing: Arc::new(Semaphore::new(PARSED_BYTES)),
         }
@@ -155,10 +162,9 @@ impl Uploads {
             parse(bytes)
         };
         let (pool, tenant) = (&self.threads.pool, || connection.client().tenant());
-        // Other bodies are numbers, which take less than their text.
         let measure = match code {
             Code::BadManifest => parsed_bytes,
-            _ => <[u8]>::len,
+            _ => |json: &[u8]| json.len() * NUMBERS_GROWTH,
         };
         let parsing = self.parsing.clone();
         let first_try = pool.run(tenant(), move || {
@@ -179,7 +185,9 @@ impl Uploads {
             return Err(Refusal::new(Code::TooLarge, message));
         }
         // The parser has the permit, because it goes on if the client leaves.
+        let front = self.for_parsing.front([tenant()]).await;
         let permit = self.parsing.clone().acquire_many_owned(needed as u32).await;
+        drop(front);
         let parsed = pool
             .run(tenant(), move || Ok((parse(bytes, needed)?, permit.ok())))
             .await;
@@ -226,22 +234,8 @@ impl Uploads {
 
     async fn take_spare(&self, client: Client) -> MutexGuard<'_, ()> {
         let _waiting = Counted::new(&self.waiting);
-        let mut places = Vec::new();
-        for group in client.0.into_iter().rev() {
-            places.push(self.queue(group).lock_owned().await);
-        }
+        let _front = self.for_spare.front(client.0.into_iter().rev()).await;
         self.spare.lock().await
-    }
-
-    fn queue(&self, group: Group) -> Arc<FairMutex<()>> {
-        let mut queues = self.queues.lock().unwrap();
-        queues.retain(|_, queue| queue.strong_count() > 0);
-        let queue = queues
-            .get(&group)
-            .and_then(Weak::upgrade)
-            .unwrap_or_default();
-        queues.insert(group, Arc::downgrade(&queue));
-        queue
     }
 }
 
@@ -359,7 +353,9 @@ impl Drop for Counted<'_> {
 /// About the memory that this JSON takes once it is parsed and converted. Short names take many times their length.
 fn parsed_bytes(json: &[u8]) -> usize {
     let count = |byte| memchr::memchr_iter(byte, json).count();
-    let most = json.len() + count(b'{') * OBJECT_BYTES + count(b'"').div_ceil(2) * STRING_BYTES;
+    let lists = count(b'[') * ROW_BYTES + count(b',') * NUMBER_BYTES;
+    let objects = count(b'{') * OBJECT_BYTES + count(b'"').div_ceil(2) * STRING_BYTES;
+    let most = json.len() + lists + objects;
     // A scan gives a quarter less, which matters only if the threads' bodies may not all fit.
     match most <= PARSED_BYTES / pool::THREADS {
         true => most,
@@ -367,26 +363,46 @@ fn parsed_bytes(json: &[u8]) -> usize {
     }
 }
 
+/// The lists whose entries count for less than others.
+#[derive(Clone, Copy, PartialEq)]
+enum List {
+    Extents,
+    /// Pairs of names.
+    Files,
+    Other,
+}
+
 fn scanned_bytes(json: &[u8]) -> usize {
     let (mut bytes, mut rest) = (json.len(), json.iter());
-    let (mut after_string, mut extents_next, mut in_extents) = (false, false, false);
-    while let Some(byte) = rest.next() {
+    // The innermost list that an object's field holds, and how deep in it the scan is.
+    let (mut list, mut depth) = (List::Other, 0_usize);
+    let (mut last, mut named) = (b' ', List::Other);
+    while let Some(&byte) = rest.next() {
         match byte {
             b' ' | b'\t' | b'\r' | b'\n' => continue,
-            b'[' | b']' => in_extents = std::mem::take(&mut extents_next) && *byte == b'[',
-            b'{' if in_extents => bytes += EXTENT_BYTES,
+            b'[' if last == b':' => (list, depth) = (named, 1),
+            b'[' if list == List::Files && depth == 1 => depth += 1,
+            b'[' => (bytes, depth) = (bytes + ROW_BYTES, depth + 1),
+            b']' if depth > 1 => depth -= 1,
+            b']' => (list, depth) = (List::Other, 0),
+            b'{' if list == List::Extents => bytes += EXTENT_BYTES,
             b'{' => bytes += OBJECT_BYTES,
-            b':' if in_extents && after_string => bytes -= STRING_BYTES,
+            b':' if list == List::Extents && last == b'"' => bytes -= STRING_BYTES,
+            b'0'..=b'9' if last == b',' => bytes += NUMBER_BYTES,
             b'"' => {
                 bytes += STRING_BYTES;
-                extents_next = rest.as_slice().starts_with(b"extents\"");
+                named = match rest.as_slice() {
+                    text if text.starts_with(b"extents\"") => List::Extents,
+                    text if text.starts_with(b"files\"") => List::Files,
+                    _ => List::Other,
+                };
                 while let Some(b'\\') = rest.find(|it| matches!(it, b'"' | b'\\')) {
                     rest.next();
                 }
             }
             _ => {}
         }
-        after_string = *byte == b'"';
+        last = byte;
     }
     bytes
 }
@@ -509,16 +525,16 @@ mod tests {
     fn only_extents_count_for_less_than_an_object_and_its_keys() {
         for (json, objects, extents, strings) in [
             (
-                r#"[{"extents" : [{"path" :"a","offset":1},{"path":"]"}]},{"a":1}]"#,
+                r#"{"b":[{"extents" : [{"path" :"a","offset":1},{"path":"]"}]},{"a":1}]}"#,
+                3,
                 2,
-                2,
-                4,
+                5,
             ),
             (
-                r#"[{"path":"extents"},{"extents":null},{"a":[{"b":1}]}]"#,
-                4,
-                0,
+                r#"{"c":[{"path":"extents"},{"extents":null},{"a":[{"b":1}]}]}"#,
                 5,
+                0,
+                6,
             ),
             (r#"{"extents":["a"::::"#, 1, 0, 1),
         ] {
@@ -529,6 +545,22 @@ mod tests {
                 "{json}"
             );
             assert!(parsed_bytes(json.as_bytes()) >= json.len() + weights);
+        }
+    }
+
+    #[test]
+    fn a_list_in_place_of_an_object_counts_for_one_with_its_keys() {
+        for (json, rows, numbers, strings) in [
+            (r#"{"flows":[[0,1], [0, 1,"files"],[0,1]]}"#, 3, 3, 2),
+            (r#"{"extents":[["a"],["b"]]}"#, 2, 0, 3),
+            (r#"{"files": [["a","b"], ["c","d"]],"e":[[0]]}"#, 1, 0, 6),
+            (r#"{"partitions":[0,10,200]}"#, 0, 2, 1),
+            (r#"[[[0]],{}]"#, 3, 0, 0),
+        ] {
+            let weights = rows * ROW_BYTES + numbers * NUMBER_BYTES + strings * STRING_BYTES;
+            let expected = json.len() + OBJECT_BYTES + weights;
+            assert_eq!(scanned_bytes(json.as_bytes()), expected, "{json}");
+            assert!(parsed_bytes(json.as_bytes()) >= expected);
         }
     }
 

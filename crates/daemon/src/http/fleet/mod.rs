@@ -7,6 +7,7 @@ mod gathered;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -16,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tagflow_api::{Code, FleetHost, Found, HostId, Search, Vitals};
 use tagflow_protocol::request::{self, Interview};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa::IntoParams;
 
@@ -37,9 +38,26 @@ const TIME_PER_QUESTION: Duration = Duration::from_micros(500);
 const LINK_BYTES_PER_QUESTION: u32 = 8 << 10;
 
 /// Each round of questions costs every host something, so further calls wait their turn.
-static ROUNDS: Semaphore = Semaphore::const_new(4);
-/// Tenants wait apart, so that they hold up no operator.
-static TENANTS_ROUNDS: Semaphore = Semaphore::const_new(4);
+const ROUNDS_AT_ONCE: usize = 4;
+static ROUNDS: Semaphore = Semaphore::const_new(ROUNDS_AT_ONCE);
+
+type Survey = OnceCell<Result<BTreeSet<HostId>, Refusal>>;
+
+/// Tenants' surveys, which wait apart so that they hold up no operator. All calls that find no place share the next
+/// one, so none waits for more than two.
+pub struct Surveys {
+    places: Semaphore,
+    next: Mutex<Arc<Survey>>,
+}
+
+impl Default for Surveys {
+    fn default() -> Self {
+        Self {
+            places: Semaphore::new(ROUNDS_AT_ONCE),
+            next: Mutex::default(),
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -116,7 +134,19 @@ pub async fn answering(app: &App, hosts: &[HostId]) -> Vec<HostId> {
 
 /// The active hosts that answer and would take a new coflow.
 pub async fn available(app: &App) -> Result<BTreeSet<HostId>, Refusal> {
-    let (_turn, chain) = (TENANTS_ROUNDS.acquire().await, app.engine.chain());
+    let Surveys { places, next } = &app.surveys;
+    let shared = next.lock().unwrap().clone();
+    let begin = async || {
+        let _place = places.acquire().await;
+        // No call is answered from questions that were asked before it.
+        *next.lock().unwrap() = Arc::default();
+        survey(app).await
+    };
+    shared.get_or_init(begin).await.clone()
+}
+
+async fn survey(app: &App) -> Result<BTreeSet<HostId>, Refusal> {
+    let chain = app.engine.chain();
     let mut answers = pin!(ask_all(app, chain.active(), &Question::Available));
     let mut hosts = BTreeSet::new();
     while let Some((host, answer)) = answers.next().await {

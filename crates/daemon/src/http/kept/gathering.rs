@@ -194,14 +194,9 @@ impl Gathering<'_> {
         coflows: &[CoflowId],
     ) -> Result<Option<Location>, Error> {
         let (order, is_late) = (self.order, self.order.late);
-        let patience = if is_late {
-            Duration::MAX
-        } else {
-            self.patience()
-        };
-        let inquiry =
-            (self.all).inquire(self.app, &order.caller, *flow, Question::Saved { is_late });
-        let mut wait = pin!(timeout(patience, inquiry));
+        let until = (!is_late).then(|| Instant::now() + self.patience());
+        let question = Question::Saved { is_late };
+        let mut wait = pin!((self.all).inquire(self.app, &order.caller, *flow, question, until));
         let outcome = match timeout(PAUSE, &mut wait).await {
             Ok(outcome) => outcome,
             // A wait that lasts holds no lease, since nobody may be left to end it.
@@ -213,10 +208,11 @@ impl Gathering<'_> {
             }
         };
         match outcome.map(|it| it.0) {
-            Ok(Response::Located(location)) => Ok(Some(location)),
-            Ok(Response::Error(error)) => Err(unreadable(path, error)),
-            Ok(_) => Ok(None),
-            Err(_) => {
+            Some(Response::Located(location)) => Ok(Some(location)),
+            Some(Response::Error(error)) => Err(unreadable(path, error)),
+            Some(_) => Ok(None),
+            None => {
+                let patience = self.patience();
                 let cause = format!("was not saved within {patience:?}, and is not late");
                 Err(fault(Code::HostLost, path, cause))
             }
@@ -259,8 +255,9 @@ impl Gathering<'_> {
         let fetch = |at: usize| async move {
             let (path, flow) = flows[at];
             match (self.all)
-                .inquire(self.app, &self.order.caller, *flow, Question::Fetch)
+                .inquire(self.app, &self.order.caller, *flow, Question::Fetch, None)
                 .await
+                .expect("it has no deadline")
             {
                 (Response::Located(location), loan) => Ok((path.clone(), location, loan)),
                 (Response::Error(error), _) => Err(unreadable(path, error)),

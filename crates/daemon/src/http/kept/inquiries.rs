@@ -2,27 +2,30 @@
 //! times, so sources with the same rights share each question that is in progress, its loan, and each hold.
 
 use std::convert::Infallible;
-use std::hash::Hash;
+use std::mem::discriminant;
 use std::pin::pin;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use tagflow_api::CoflowId;
 use tagflow_protocol::FlowId;
 use tagflow_protocol::request::{Call, Caller, Code, Response};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::loans::{Loans, SharedLoan};
+use super::places::Places;
 use super::savings::Savings;
+use crate::http::in_use::InUse;
+use crate::http::lines::Lines;
+use crate::http::shares::{Client, group};
 use crate::http::{App, lease};
 
-/// Sources may take this fraction of the host's calls, so that clients are never locked out.
-const CALLS_DIVISOR: usize = 4;
-/// While all of those are taken, a call gives way to the next after so long.
+/// While all of its tenant's places are taken, a call gives way to the next after so long.
 const TURN: Duration = Duration::from_secs(5);
+/// A flow is taken to be unsaved once a call has waited for so long, and never while that stands in line.
+const HEARING: Duration = Duration::from_millis(500);
 /// The least time between two looks for a batch that is yet to be added: by one inquiry, and by all.
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
 const LOOK_GAP: Duration = Duration::from_millis(5);
@@ -39,9 +42,10 @@ pub type Hold = Arc<JoinSet<()>>;
 /// and how many have got theirs after a turn in vain.
 pub type Line = tokio::sync::Mutex<(Instant, u64)>;
 
+#[derive(Default)]
 pub struct Inquiries {
-    calls: Semaphore,
-    looks: Semaphore,
+    places: Places,
+    looks: Lines,
     holds: InUse<Reader, JoinSet<()>>,
     coflows: InUse<Reader, Named>,
     flows: InUse<(Reader, FlowId, Question), Inquiry>,
@@ -69,21 +73,23 @@ struct Named {
 pub struct Inquiry {
     coflow: Arc<Named>,
     began: Instant,
+    asked: Asked,
     answer: OnceCell<(Response, Option<SharedLoan>)>,
 }
 
-impl Inquiries {
-    pub fn new(max_calls: usize) -> Self {
-        Self {
-            calls: Semaphore::new((max_calls / CALLS_DIVISOR).clamp(1, Semaphore::MAX_PERMITS)),
-            looks: Semaphore::new(1),
-            holds: InUse(Mutex::default()),
-            coflows: InUse(Mutex::default()),
-            flows: InUse(Mutex::default()),
-            lines: InUse(Mutex::default()),
+/// When a question got its place, unless it waits for one.
+type Asked = Mutex<Option<Instant>>;
+
+impl Inquiry {
+    /// Ends once the question has had the time to be answered.
+    async fn is_heard(&self) {
+        while (self.asked.lock().unwrap()).is_none_or(|at| at.elapsed() < HEARING) {
+            sleep(LOOK_PAUSE).await;
         }
     }
+}
 
+impl Inquiries {
     pub fn hold(&self, app: &App, id: CoflowId, caller: &Caller) -> Hold {
         let start = || {
             let (engine, caller) = (app.engine.clone(), caller.clone());
@@ -131,20 +137,24 @@ impl Inquiries {
                 drop(coflow);
             });
         });
-        let ask = |call| self.ask(app, coflow.id, &coflow.caller, call);
+        let asked = Asked::default();
+        let ask = |call| self.ask(app, (coflow.id, &coflow.caller), call, &asked);
         coflow.savings.follow(ask).await
     }
 
+    /// Gives nothing if there is no answer `until` then.
     pub async fn inquire(
         &self,
         app: &App,
         caller: &Caller,
         (id, flow): (CoflowId, FlowId),
         question: Question,
-    ) -> (Response, Arc<Inquiry>) {
+        until: Option<Instant>,
+    ) -> Option<(Response, Arc<Inquiry>)> {
         let start = || Inquiry {
             coflow: self.named(id, caller),
             began: Instant::now(),
+            asked: Asked::default(),
             answer: OnceCell::new(),
         };
         let began = Instant::now();
@@ -152,24 +162,35 @@ impl Inquiries {
             // One that has its answer is not joined, since the flow may have been replaced or released since.
             let is_open = |it: &Inquiry| !it.answer.initialized();
             let inquiry = (self.flows).share((reader(id, caller), flow, question), is_open, start);
-            let coflow = &inquiry.coflow;
             let ask = async || match question {
-                Question::Saved { is_late } => {
-                    (Box::pin(self.saved(app, coflow, flow, is_late)).await, None)
-                }
-                Question::Fetch => Box::pin(self.fetch(app, coflow, flow)).await,
+                Question::Saved { is_late } => (
+                    Box::pin(self.saved(app, &inquiry, flow, is_late)).await,
+                    None,
+                ),
+                Question::Fetch => Box::pin(self.fetch(app, &inquiry, flow)).await,
             };
-            match inquiry.answer.get_or_init(ask).await.0.clone() {
+            let is_overdue = async {
+                sleep_until(until?).await;
+                inquiry.is_heard().await;
+                Some(())
+            };
+            let answer = tokio::select! {
+                biased;
+                answer = inquiry.answer.get_or_init(ask) => answer.0.clone(),
+                Some(()) = is_overdue => return None,
+            };
+            match answer {
                 // A refusal of an earlier question may be out of date.
                 Response::Error(_) if inquiry.began < began => {}
-                answer => return (answer, inquiry),
+                answer => return Some((answer, inquiry)),
             }
         }
     }
 
-    async fn saved(&self, app: &App, coflow: &Arc<Named>, flow: FlowId, is_late: bool) -> Response {
+    async fn saved(&self, app: &App, inquiry: &Inquiry, flow: FlowId, is_late: bool) -> Response {
+        let coflow = &inquiry.coflow;
         let ask = async {
-            match self.locate_once_added(app, coflow, flow, is_late).await {
+            match self.locate_once_added(app, inquiry, flow, is_late).await {
                 Response::Error(error) if error.code == Code::WrongHost => {}
                 answer => return answer,
             }
@@ -185,7 +206,7 @@ impl Inquiries {
     async fn fetch(
         &self,
         app: &App,
-        coflow: &Named,
+        Inquiry { coflow, asked, .. }: &Inquiry,
         flow: FlowId,
     ) -> (Response, Option<SharedLoan>) {
         let loan = coflow
@@ -197,7 +218,7 @@ impl Inquiries {
             loan: Some(loan.number()),
             ..coflow.caller.clone()
         };
-        let answer = (self.ask(app, coflow.id, &caller, Call::Locate { flow })).await;
+        let answer = (self.ask(app, (coflow.id, &caller), Call::Locate { flow }, asked)).await;
         if matches!(answer, Response::Stalled) {
             coflow.savings.forget(flow);
         }
@@ -208,18 +229,22 @@ impl Inquiries {
     async fn locate_once_added(
         &self,
         app: &App,
-        coflow: &Named,
+        Inquiry { coflow, asked, .. }: &Inquiry,
         flow: FlowId,
         is_late: bool,
     ) -> Response {
-        let ask = |call| self.ask(app, coflow.id, &coflow.caller, call);
+        let ask = |call| self.ask(app, (coflow.id, &coflow.caller), call, asked);
         let mut may_come = is_late;
         loop {
             match ask(Call::Locate { flow }).await {
                 Response::Error(error) if error.code == Code::NotFound && may_come => {}
                 answer => return answer,
             }
-            let turn = self.looks.acquire().await;
+            let tenant = Client::group_of(&coflow.caller.tenant);
+            let turn = (self
+                .looks
+                .front([group((tenant, coflow.id)), tenant, Lines::ALL]))
+            .await;
             sleep(LOOK_GAP).await;
             drop(turn);
             may_come = match ask(Call::Status).await {
@@ -230,15 +255,25 @@ impl Inquiries {
         }
     }
 
-    async fn ask(&self, app: &App, id: CoflowId, caller: &Caller, call: Call) -> Response {
+    async fn ask(
+        &self,
+        app: &App,
+        (id, caller): (CoflowId, &Caller),
+        call: Call,
+        asked: &Asked,
+    ) -> Response {
+        // So a flow that is saved is not fetched behind all those that are not.
+        let kind = group((&caller.tenant, id, discriminant(&call), caller.waits_idly));
         loop {
-            let _turn = self.calls.acquire().await;
+            *asked.lock().unwrap() = None;
+            let _place = self.places.take(&app.engine, &caller.tenant, kind).await;
+            *asked.lock().unwrap() = Some(Instant::now());
             let request = lease::request(id, caller, call.clone());
             let mut call = pin!(app.engine.request(request));
             loop {
                 match timeout(TURN, &mut call).await {
                     Ok(answer) => return answer,
-                    Err(_) if self.calls.available_permits() == 0 => break,
+                    Err(_) if self.places.are_taken(&app.engine, &caller.tenant) => break,
                     Err(_) => {}
                 }
             }
@@ -248,22 +283,4 @@ impl Inquiries {
 
 fn reader(id: CoflowId, caller: &Caller) -> Reader {
     (caller.tenant.clone(), caller.key, id)
-}
-
-struct InUse<K, V>(Mutex<FxHashMap<K, Weak<V>>>);
-
-impl<K: Eq + Hash, V> InUse<K, V> {
-    fn share(&self, key: K, serves: impl Fn(&V) -> bool, start: impl FnOnce() -> V) -> Arc<V> {
-        let mut all = self.0.lock().unwrap();
-        if let Some(found) = (all.get(&key).and_then(Weak::upgrade)).filter(|it| serves(it)) {
-            return found;
-        } else if all.len() == all.capacity() {
-            all.retain(|_, it| it.strong_count() > 0);
-            let left = all.len();
-            all.reserve(left);
-        }
-        let new = Arc::new(start());
-        all.insert(key, Arc::downgrade(&new));
-        new
-    }
 }

@@ -6,6 +6,7 @@ mod gathering;
 mod inquiries;
 mod loans;
 mod opening;
+mod places;
 mod savings;
 
 use axum::Json;

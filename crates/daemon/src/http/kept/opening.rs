@@ -26,7 +26,7 @@ const STEP_BYTES: u64 = 1 << 20;
 
 /// Fills the engine's orders, for as long as the API is served.
 pub fn serve(app: &App) {
-    let all = Arc::new(Inquiries::new(app.engine.config().control().max_calls));
+    let all = Arc::new(Inquiries::default());
     let (Some(mut orders), app) = (app.engine.fileless_orders(), Arc::downgrade(app)) else {
         return;
     };

@@ -1,11 +1,13 @@
 //! Reads a range of partitions from every sender. Each of their flows starts with its index entries, which say
 //! where in the flow the range is.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use tagflow_api::{
     Code, CoflowId, FRAMES_HEADER, FlowId, FlowRange, PartitionRequest, limits, subject,
@@ -28,6 +30,8 @@ use crate::http::{App, Refusal};
 const ENTRY_BYTES: u64 = 8;
 /// The store reads and checks a whole extent for each excerpt, however short. So a load has only so many.
 const MOST_EXCERPTS: usize = 64;
+/// Entries that are no further apart are read as one span, which is checked only once.
+const MOST_GAP_ENTRIES: u64 = 2_048;
 /// How many such groups have their entries read at once.
 const GROUPS_AHEAD: usize = 2;
 
@@ -165,29 +169,31 @@ impl Narrowing {
     /// If their indexes cannot be read at once, it gives the flows one by one. So none waits for a later
     /// one, which may need its room.
     async fn group(self: Arc<Self>, mut group: Vec<Located>) -> impl Stream<Item = Vec<Located>> {
-        let heads = group
-            .iter()
-            .map_while(|it| Some(self.head(it.as_ref().ok()?)));
-        let heads = Vec::from_iter(heads);
-        if !heads.is_empty() {
-            let Some(bytes) = self.reading.peek_at_once(heads).await else {
+        let parts = Vec::from_iter(group.iter().map_while(|it| it.as_ref().ok().copied()));
+        if !parts.is_empty() {
+            let cuts = Vec::from_iter(parts.into_iter().map(|it| (self.cut_of(&it), it)));
+            let peeks = cuts.iter().flat_map(|(cut, part)| cut.peeks(*part));
+            let peeks = Vec::from_iter(peeks);
+            let narrow = move |data| {
+                let mut data = Chunks::from(data);
+                Vec::from_iter(cuts.iter().map(|(cut, part)| cut.excerpt(*part, &mut data)))
+            };
+            let Some(excerpts) = self.reading.peek_at_once(peeks, narrow).await else {
                 let one = move |located| self.clone().one(located).map(|it| vec![it]);
                 return stream::iter(group).then(one).boxed().right_stream();
             };
-            let mut rest = &bytes[..];
-            for located in &mut group {
-                let Ok(part) = *located else { break };
-                let head;
-                (head, rest) = rest.split_at(self.head(&part).span.length as usize);
-                *located = self.excerpt(part, head);
-            }
+            group.splice(..excerpts.len(), excerpts);
         }
         stream::iter([group]).left_stream()
     }
 
     async fn one(self: Arc<Self>, located: Located) -> Located {
-        let part = located?;
-        self.excerpt(part, &self.reading.peek(self.head(&part)).await?)
+        let (part, mut data) = (located?, Vec::new());
+        let cut = self.cut_of(&part);
+        for peek in cut.peeks(part) {
+            data.extend(self.reading.peek(peek).await?);
+        }
+        cut.excerpt(part, &mut Chunks::from(data))
     }
 
     fn cut_of(&self, part: &Part) -> Cut {
@@ -199,21 +205,32 @@ impl Narrowing {
             last: entry(held.end),
         }
     }
+}
 
-    fn head(&self, part: &Part) -> Part {
-        let length = self.cut_of(part).head_bytes(part);
-        Part {
-            leads: false,
-            span: Span {
-                length,
-                ..part.span
-            },
-            ..*part
-        }
+/// Bytes that are cut anywhere.
+struct Chunks(VecDeque<Bytes>);
+
+impl From<Vec<Bytes>> for Chunks {
+    fn from(chunks: Vec<Bytes>) -> Self {
+        Self(chunks.into())
     }
+}
 
-    fn excerpt(&self, part: Part, head: &[u8]) -> Located {
-        (self.cut_of(&part).excerpt(part, head)).ok_or_else(|| no_index(part.flow))
+impl Chunks {
+    /// The next so many bytes, which are copied only if they span chunks.
+    fn take(&mut self, count: usize) -> Bytes {
+        let mut joined = Vec::new();
+        while let Some(first) = self.0.front_mut() {
+            if joined.is_empty() && first.len() >= count {
+                return first.split_to(count);
+            }
+            joined.extend_from_slice(&first.split_to(first.len().min(count - joined.len())));
+            if joined.len() == count {
+                break;
+            }
+            self.0.pop_front();
+        }
+        joined.into()
     }
 }
 
@@ -225,22 +242,47 @@ struct Cut {
 }
 
 impl Cut {
-    /// How much of the flow's start has the entries that are needed.
-    fn head_bytes(&self, part: &Part) -> u64 {
-        ((self.end + 1) * ENTRY_BYTES).min(part.flow_bytes)
+    /// The spans of the flow that have the three entries that are needed.
+    fn peeks(&self, part: Part) -> impl Iterator<Item = Part> + use<> {
+        let (first, end) = (self.first, self.end);
+        let spans = match (first <= MOST_GAP_ENTRIES, end - first <= MOST_GAP_ENTRIES) {
+            (true, true) => [Some((0, end)), None, None],
+            (true, false) => [Some((0, first)), Some((end, end)), None],
+            (false, true) => [Some((0, 0)), Some((first, end)), None],
+            (false, false) => [Some((0, 0)), Some((first, first)), Some((end, end))],
+        };
+        spans.into_iter().flatten().map(move |(from, to)| {
+            let [offset, end] = [from, to + 1].map(|it| (it * ENTRY_BYTES).min(part.flow_bytes));
+            Part {
+                leads: false,
+                span: Span {
+                    offset,
+                    length: end - offset,
+                    ..part.span
+                },
+                ..part
+            }
+        })
     }
 
-    fn excerpt(&self, part: Part, head: &[u8]) -> Option<Part> {
-        let entry = |at: u64| {
-            head.as_chunks()
-                .0
-                .get(at as usize)
-                .copied()
-                .map(u64::from_be_bytes)
-        };
-        let length = entry(self.end)?.checked_sub(entry(self.first)?)?;
-        let offset = entry(self.first)?
-            .checked_sub(entry(0)?)?
+    /// Takes the bytes of its [peeks](Self::peeks) from the front of `data`.
+    fn excerpt(&self, part: Part, data: &mut Chunks) -> Located {
+        let mut entries = [None; 3];
+        for Part { span, .. } in self.peeks(part) {
+            let bytes = data.take(span.length as usize);
+            for (entry, number) in entries.iter_mut().zip([0, self.first, self.end]) {
+                let at = (number * ENTRY_BYTES).checked_sub(span.offset);
+                let found = at.and_then(|at| bytes.get(at as usize..)?.first_chunk());
+                *entry = entry.or(found.copied().map(u64::from_be_bytes));
+            }
+        }
+        (self.between(part, entries)).ok_or_else(|| no_index(part.flow))
+    }
+
+    fn between(&self, part: Part, [start, first, end]: [Option<u64>; 3]) -> Option<Part> {
+        let length = end?.checked_sub(first?)?;
+        let offset = first?
+            .checked_sub(start?)?
             .checked_add((self.last + 1) * ENTRY_BYTES)?;
         let end = offset.checked_add(length)?;
         (end <= part.flow_bytes).then_some(Part {
@@ -262,5 +304,44 @@ fn no_index(flow @ FlowId { batch, index }: FlowId) -> Failure {
         flow,
         refusal: Refusal::new(Code::SourceChanged, message),
         within_flow: false,
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn few_bytes_of_any_index_say_where_the_partitions_are() {
+    use tagflow_protocol::request::{Lapse, Location};
+    use tagflow_protocol::{FlowKey, Ticket};
+
+    let (last, mut rng) = (10_000, fastrand::Rng::with_seed(1));
+    let index = Bytes::from_iter((0..=last).flat_map(|n: u64| (70 + 3 * n).to_be_bytes()));
+    let (flow, micros, host, salt) = (FlowId { batch: 0, index: 0 }, 0, 0, 0);
+    let key = FlowKey {
+        ticket: Ticket { micros, host, salt },
+        flow: super::reading::inward(flow),
+    };
+    for _ in 0..2_000 {
+        let first = rng.choice([0, 1, 2_048, 2_049, 5_000]).unwrap();
+        let end = first + rng.choice([0, 1, 2_048, 2_049, 5_000]).unwrap();
+        let (cut, whole) = (Cut { first, end, last }, index.len() as u64);
+        let length = rng.choice([whole + 3 * last, 8 * end + 7, 3]).unwrap();
+        let location = Location {
+            key,
+            length,
+            digest: None,
+            original: true,
+            lapse: Lapse::Never,
+        };
+        let part = Part::whole(flow, location);
+        let spans = cut.peeks(part).map(|it| it.span);
+        let bytes = spans.map(|it| &index[it.offset as usize..][..it.length as usize]);
+        let bytes = [Vec::from_iter(bytes).concat(), b"next".into()].concat();
+        assert!(bytes.len() <= 33 << 10);
+        let chunks = bytes.chunks(rng.choice([5, 4_096, 1 << 20]).unwrap());
+        let mut data = Chunks(chunks.map(Bytes::copy_from_slice).collect());
+        let found = cut.excerpt(part, &mut data).ok();
+        let expected = (length > whole).then_some((whole + 3 * first, 3 * (end - first)));
+        assert_eq!(found.map(|it| (it.span.offset, it.span.length)), expected);
+        assert_eq!(data.take(4), "next");
     }
 }

@@ -60,6 +60,12 @@ impl Holders {
         own > config.portion(limit, self.total - own)
     }
 
+    /// Whether the tenant may take no more of `limit`. Each may hold one.
+    pub fn is_full(&self, config: &Config, tenant: &str, limit: u64) -> bool {
+        let own = self.of(tenant);
+        own >= config.portion(limit, self.total - own).max(1)
+    }
+
     /// Returns the tenant's name, which costs no allocation if it held some already.
     pub fn add(&mut self, tenant: &str, amount: u64) -> Arc<str> {
         let known = self.tenants.get_key_value(tenant);

@@ -115,7 +115,7 @@ impl Control {
             self.front.insert(self.front.last_call, call);
             return self.retry_call(self.front.last_call);
         }
-        let is_elsewhere = matches!(&response, Response::Error(e) if e.code == Code::WrongHost);
+        let is_absent = matches!(&response, Response::Error(e) if matches!(e.code, Code::WrongHost | Code::NotFound));
         let mut parked = self.front.parked.remove(&id).unwrap_or_default();
         while let Some(reader) = parked.pop_front() {
             if unavailable {
@@ -124,7 +124,7 @@ impl Control {
                 self.read(net, reader.request, id, reader.caller, reader.flow);
             }
             // That answer served nobody else, so to try them all after each would take quadratic time.
-            if let Some(behind) = self.front.parked.get_mut(&id).filter(|_| is_elsewhere) {
+            if let Some(behind) = self.front.parked.get_mut(&id).filter(|_| is_absent) {
                 parked.append(behind);
                 *behind = parked;
                 return;

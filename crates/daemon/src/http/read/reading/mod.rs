@@ -33,6 +33,8 @@ const SHORT_LOADS: usize = 6;
 /// An answer's first loads are read side by side, and sent in turn. So they grow by at least this
 /// step, and the socket has work sooner: `journal/reading-small-flows.md`.
 const LOAD_STEP_BYTES: u64 = 128 << 10;
+/// A peek that reaches no further into its flows, all together, is worth no other thread's waking.
+const PROMPT_PEEK_BYTES: u64 = 128 << 10;
 /// How often a load is read, with its flows fetched again in between, before the read fails.
 const ATTEMPTS: u32 = 8;
 /// How often a read under a lease that can delete flows makes sure that it still renews it.
@@ -403,31 +405,38 @@ impl Reading {
         Ok(before ^ up_to(span.offset + span.length)?)
     }
 
-    /// The bytes of parts that lead no frame, for the daemon's own use, if all can be read now.
-    pub async fn peek_at_once(self: &Arc<Self>, parts: Vec<Part>) -> Option<Vec<u8>> {
-        let mut room = self.room_for(parts.iter().map(|part| part.span.length).sum());
-        room.ready().await;
-        let loaded = self.try_load(&Arc::new(parts), room.is_small()).await;
-        Some(loaded.ok()?.chunks.concat())
+    /// What `keep` makes of the bytes of parts that lead no frame, if all can be read now. They take no room,
+    /// since only the thread that reads them ever holds them.
+    pub async fn peek_at_once<T: Send + 'static>(
+        self: &Arc<Self>,
+        parts: Vec<Part>,
+        keep: impl FnOnce(Vec<Bytes>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (engine, spans) = (self.app.engine.clone(), self.spans(&parts));
+        let checked = move |(data, contents): Whole| {
+            let is_same = |(part, is): (&Part, _)| part.check(is).is_ok();
+            parts.iter().zip(&contents).all(is_same).then(|| keep(data))
+        };
+        if spans.iter().map(|it| it.offset + it.length).sum::<u64>() <= PROMPT_PEEK_BYTES
+            && let Some(whole) = engine.read_promptly(&spans)
+        {
+            return checked(whole);
+        }
+        let read = move || checked(engine.read(&spans).ok()?);
+        let group = Client::group_of(&self.caller.tenant);
+        self.app.threads.pool.run(group, read).await.ok()?
     }
 
-    /// The same for one, which it has fetched again if need be.
-    pub async fn peek(self: &Arc<Self>, part: Part) -> Result<Vec<u8>, Failure> {
-        let mut room = self.room_for(part.span.length);
-        room.ready().await;
+    /// The bytes of one short part, which it has fetched again if need be.
+    pub async fn peek(self: &Arc<Self>, part: Part) -> Result<Vec<Bytes>, Failure> {
         self.repairing.store(true, Relaxed);
-        match self.load_part(part, room.is_small()).await {
-            Ok(loaded) => Ok(loaded.chunks.concat()),
+        match self.load_part(part, true).await {
+            Ok(loaded) => Ok(loaded.chunks),
             Err(failure) => Err(Failure {
                 within_flow: false,
                 ..failure
             }),
         }
-    }
-
-    fn room_for(&self, bytes: u64) -> LoadMemory {
-        let mut allowance = self.app.read_ahead.for_call(self.connection.clone());
-        allowance.take(bytes)
     }
 
     /// The CRC-32C of the bytes that a part skips, once its first load has been read.

@@ -1,0 +1,13 @@
+# After a takeover a tenant passed its portion and its quotas
+
+**Found by** a tester of the API and its guards.
+
+**How it showed.** A receiver was down while a tenant submitted, and the steward restarted before it came back. The tenant then filled the whole disk, and passed `max_coflows`.
+
+**Cause.** A second steward cannot know whether a member has had its share, so no member refused it. Only the disk's room and `max_bytes` were checked afterwards.
+
+**Fix.** The member knows. If it has neither a record nor a flow of an undecided coflow, it judges the share as a new one. An independent coflow's share is taken, since its saved batches may have to be fetched again, and its unsaved batches fail. A drain still refuses no such share.
+
+**Left.** Copies and complete coflows are not judged so, since saved data comes first. Neither is a share of which the host has a record, though batches may have been added while it was away: the disk's room and `max_bytes` hold for those, and the portion does not.
+
+**Tests.** `takeover_lets_tenant_take_whole_disk.py`, `portions::of_a_receiver_that_first_hears_from_a_second_steward`.
