@@ -8,7 +8,9 @@
 
 `http/lines.rs` has the one mechanism, which request bodies already used for their spare buffer. Each group has one waiter at a time in the line of the group around it. Looks for batches go by coflow, tenant and host, and bodies that wait to be parsed by tenant.
 
-Turns alone do not do for sources' calls, since a call keeps its place for 5 s: another tenant would wait that long for each of its questions. So each tenant also has its portion of the places, and the last ones stay free. Within a tenant the lines are by coflow and kind of question. A tenant's sound source beside 4,000 of its own that wait took 13 s with 100 places, where order of arrival needs 200 s for each question.
+Turns alone do not do for sources' calls, since a call keeps its place for 5 s: another tenant would wait that long for each of its questions. So each tenant also has its portion of the places, and the last ones stay free. Within a tenant the lines are by coflow and kind of question. A tenant's sound source beside 4,000 of its own that wait takes one turn for each question with 100 places, where order of arrival needs 40.
+
+At first a call gave way only if all places were taken. Calls that began together then saw the place that the first of them had freed, so one changed hands in each turn. It now gives way while any of its tenant's waits.
 
 | Considered | Why not |
 |---|---|

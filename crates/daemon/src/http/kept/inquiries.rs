@@ -22,7 +22,7 @@ use crate::http::lines::Lines;
 use crate::http::shares::{Client, group};
 use crate::http::{App, lease};
 
-/// While all of its tenant's places are taken, a call gives way to the next after so long.
+/// A call whose place is wanted gives way after so long.
 const TURN: Duration = Duration::from_secs(5);
 /// A flow is taken to be unsaved once a call has waited for so long, and never while that stands in line.
 const HEARING: Duration = Duration::from_millis(500);
@@ -273,7 +273,7 @@ impl Inquiries {
             loop {
                 match timeout(TURN, &mut call).await {
                     Ok(answer) => return answer,
-                    Err(_) if self.places.are_taken(&app.engine, &caller.tenant) => break,
+                    Err(_) if self.places.are_wanted(&app.engine, &caller.tenant) => break,
                     Err(_) => {}
                 }
             }
