@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """A cluster that cannot keep up refuses new coflows, and those that it has taken still end.
 
-The daemons share one core, and the client has another. For 35 s it offers small stages at a few times the rate
-that they can end, spread over all hosts. The control offers the same stages at one host.
+Promise (docs/limits.md, "Overload"): 80% of the peak's useful work.
+
+The daemons share one core, and the client has the others. It finds the peak, with 60 small stages under way. For 35 s
+it then offers ten times that, spread over all hosts. All must have ended 10 s later.
+
+--control offers the same stages at one host.
 """
 
 import asyncio
@@ -17,7 +20,35 @@ from collections import Counter
 from rig import finish, new_id
 from rigs.crowd import CONTROL, Fleet, code
 
-HOSTS, RATE, SECONDS, PATIENCE = 60, 300, 35, 35
+HOSTS, TIMES, SECONDS, PATIENCE = 60, 10, 35, 10
+
+
+async def stage(c, stages):
+    hosts, url = random.sample(range(HOSTS), 7), "/v1/coflows/" + new_id()
+    front = 0 if CONTROL else hosts[6]
+    manifest = c.shuffle(hosts[:3], hosts[3:6], 10_000)[0]
+    stages.append(record := [time.time(), 1e99, "under way"])
+    end = "unavailable"
+    while end in ("unavailable", "running"):
+        end = code((await c.ask(front, "PUT", url + "?wait_ms=600000", manifest))[1])
+    record[1:] = time.time(), end
+    if end == "complete":
+        await c.ask(front, "DELETE", url)
+
+
+def ends(stages, since, seconds):
+    return Counter(it[2] for it in stages if since <= it[1] < since + seconds)
+
+
+async def find_peak(c):
+    stages, began = [], time.time()
+
+    async def one_by_one():
+        while time.time() < began + 12:
+            await stage(c, stages)
+
+    await asyncio.gather(*(one_by_one() for _ in range(HOSTS)))
+    return ends(stages, began + 2, 10)["complete"] / 10
 
 
 async def main(c):
@@ -30,41 +61,24 @@ async def main(c):
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread), [last])
     os.sched_setaffinity(0, others)
-    # By stage: when it began, when it ended, and how.
-    stages, began = [], time.time()
-
-    async def stage():
-        hosts, url = random.sample(range(HOSTS), 7), "/v1/coflows/" + new_id()
-        front = 0 if CONTROL else hosts[6]
-        manifest = c.shuffle(hosts[:3], hosts[3:6], 10_000)[0]
-        stages.append(record := [time.time() - began, None, "under way"])
-        end = "unavailable"
-        while end in ("unavailable", "running"):
-            answer = await c.ask(front, "PUT", url + "?wait_ms=600000", manifest)
-            end = code(answer[1])
-        record[1:] = time.time() - began, end
-        if end == "complete":
-            await c.ask(front, "DELETE", url)
-
-    tasks = []
-    for number in range(RATE * SECONDS):
-        await asyncio.sleep(began + number / RATE - time.time())
-        tasks.append(asyncio.create_task(stage()))
+    peak = await find_peak(c)
+    await asyncio.sleep(3)
+    stages, tasks, began = [], [], time.time()
+    for number in range(int(TIMES * peak * SECONDS)):
+        await asyncio.sleep(began + number / (TIMES * peak) - time.time())
+        tasks.append(asyncio.create_task(stage(c, stages)))
+    seconds = time.time() - began
     await asyncio.wait(tasks, timeout=PATIENCE)
-    for at in range(0, SECONDS + PATIENCE, 10):
-        ends = Counter(it[2] for it in stages if it[1] and at <= it[1] < at + 10)
-        left = sum(it[0] < at + 10 <= (it[1] or 1e9) for it in stages)
-        print(f"{at} to {at + 10} s: {dict(ends)}, and then {left} under way")
-    late = [it for it in stages if it[0] > SECONDS / 2]
-    refused = sum(it[2] == "overloaded" and it[1] < it[0] + 5 for it in late) / len(
-        late
-    )
+    for at in range(0, int(seconds) + PATIENCE, 5):
+        left = sum(it[0] < began + at + 5 <= it[1] for it in stages)
+        print(f"from {at} s: {dict(ends(stages, began + at, 5))}, {left} under way")
+    useful = ends(stages, began + seconds / 2, seconds / 2)["complete"] / (seconds / 2)
     left = sum(it[2] not in ("complete", "overloaded") for it in stages)
     for daemon in c.daemons.values():
         daemon.kill()
-    return left == 0, (
-        f"in the overload's second half {refused:.0%} of the stages were refused; {PATIENCE} s after its end, "
-        f"{left} of {len(stages)} had neither completed nor been refused"
+    return left == 0 and useful >= 0.8 * peak, (
+        f"{len(stages) / seconds:.0f} stages a second were offered, and {useful:.0f} ended, of a peak of {peak:.0f}; "
+        f"{PATIENCE} s after the load, {left} had neither completed nor been refused"
     )
 
 

@@ -2,8 +2,8 @@
 
 use tagflow_protocol::control::Config;
 use tagflow_protocol::manifest::Batch;
-use tagflow_protocol::request::{Call, Code, Response};
-use tagflow_protocol::{CoflowId, HostId, Nanos, SECOND};
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::{CoflowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
 
@@ -304,4 +304,114 @@ fn a_limit_ends_once_its_refusals_are_seen_to_shorten_no_delay() {
     // A queue is still seen for what it is.
     let (admitted, longest) = offer(&mut cluster, SECOND / 25, true);
     assert!(admitted >= 240 && longest < SECOND, "{admitted}, {longest}");
+}
+
+/// Offers a stage in each `gap`, at the host and with the batch that `draw` gives. Returns the call of each that is taken.
+fn spread(
+    cluster: &mut Cluster,
+    (count, gap): (usize, Nanos),
+    mut draw: impl FnMut(usize) -> (HostId, Batch),
+) -> Vec<Option<u64>> {
+    let offer = |n| {
+        let ((front, batch), id) = (draw(n), cluster.id());
+        let (first, wait_ms) = (Box::new(whole(batch)), 600_000);
+        let request = cluster.start(front, id, Call::ThenWait { first, wait_ms });
+        let reply = cluster.take_reply(request);
+        cluster.sleep(gap);
+        reply.is_none().then_some(request)
+    };
+    (0..count).map(offer).collect()
+}
+
+/// How many more of them have completed.
+fn completed(cluster: &mut Cluster, calls: &[Option<u64>]) -> usize {
+    let is_complete =
+        |it: &Response| matches!(it, Response::Status(it) if it.verdict == Some(Verdict::Complete));
+    let replies = calls.iter().filter_map(|&it| cluster.take_reply(it?));
+    replies.filter(is_complete).count()
+}
+
+/// A front, and a stage of three senders by three receivers, all among these hosts.
+fn draw(rng: &mut fastrand::Rng, among: std::ops::Range<HostId>) -> (HostId, Batch) {
+    let mut hosts = Vec::from_iter(among);
+    rng.shuffle(&mut hosts);
+    (hosts[6], shuffle(&hosts[..3], &hosts[3..6]))
+}
+
+/// All packets share one queue, as all hosts would share a core. It lets about 90 stages end in a second.
+#[test]
+fn overload_that_is_spread_over_many_hosts_is_refused_and_soon_drains() {
+    const HOSTS: HostId = 60;
+    let (mut cluster, mut rng) = (Cluster::new(HOSTS), fastrand::Rng::with_seed(1));
+    cluster.network.relay_time = 75 * MICROSECOND;
+    let mut offer = |cluster: &mut Cluster, rate: u64, seconds: u64| {
+        let load = ((rate * seconds) as usize, SECOND / rate);
+        spread(cluster, load, |_| draw(&mut rng, 0..HOSTS))
+    };
+    let calm = offer(&mut cluster, 40, 3);
+    cluster.sleep(SECOND);
+    assert_eq!(completed(&mut cluster, &calm), calm.len());
+
+    let mut calls = offer(&mut cluster, 1_000, 20);
+    let early = completed(&mut cluster, &calls);
+    calls.extend(offer(&mut cluster, 1_000, 10));
+    let useful = completed(&mut cluster, &calls);
+    cluster.sleep(10 * SECOND);
+    let all = early + useful + completed(&mut cluster, &calls);
+    assert!(useful >= 600, "{useful}");
+    assert_eq!(all, calls.iter().flatten().count());
+    let calm = offer(&mut cluster, 20, 3);
+    assert!(calm.iter().all(Option::is_some));
+}
+
+/// Offers 100 stages a second at host 0, of which nine in ten name one of hosts 1 to `slow`.
+/// Returns how many of the others were refused, and how many of those.
+fn refusals_beside(cluster: &mut Cluster, slow: HostId, receives: bool) -> (usize, usize) {
+    let (mut rng, hosts) = (fastrand::Rng::with_seed(1), cluster.hosts.len() as HostId);
+    let calls = spread(cluster, (1_000, SECOND / 100), |n| {
+        let (_, mut batch) = draw(&mut rng, slow + 1..hosts);
+        match (n % 10, receives) {
+            (9, _) => {}
+            (_, true) => batch.groups[0].receivers[0].host = rng.u32(1..=slow),
+            (_, false) => batch.groups[0].senders[0].host = rng.u32(1..=slow),
+        }
+        (0, batch)
+    });
+    let refused = |calls: &[Option<u64>]| calls.iter().filter(|it| it.is_none()).count();
+    let sound = calls.chunks(10).map(|it| refused(&it[9..])).sum();
+    (sound, refused(&calls) - sound)
+}
+
+#[test]
+fn a_slow_machine_has_only_the_stages_that_name_it_refused() {
+    // Its disk, its uplink or its CPU is slow.
+    let slownesses: [fn(&mut Cluster, HostId, u64); 3] = [
+        |cluster, host, times| _ = cluster.paces.insert(host, (25 * FLOW_BYTES / times, 0)),
+        |cluster, host, times| _ = (cluster.network.narrow).insert(host, times * 20 * MICROSECOND),
+        |cluster, host, times| _ = (cluster.network.starved).insert(host, times * 5 * MILLISECOND),
+    ];
+    for (case, slow_down) in slownesses.into_iter().enumerate() {
+        // It has so many daemons.
+        for slow in [1, 4] {
+            let mut cluster = Cluster::new(40);
+            (1..=slow).for_each(|host| slow_down(&mut cluster, host, slow.into()));
+            let (sound, others) = refusals_beside(&mut cluster, slow, case == 0);
+            assert!(
+                sound == 0 && others > 300,
+                "{case}, {slow}: {sound}, {others}"
+            );
+        }
+    }
+}
+
+#[test]
+fn nor_do_many_dead_hosts_or_a_slow_disk_pass_for_overload_in_a_large_cluster() {
+    for receives in [false, true] {
+        let mut cluster = Cluster::new(60);
+        (1..=6).for_each(|host| cluster.kill(host));
+        assert_eq!(refusals_beside(&mut cluster, 6, receives), (0, 0));
+    }
+    let mut cluster = Cluster::new(60);
+    cluster.queued.insert("data-1".into(), 3 * SECOND / 5);
+    assert_eq!(refusals_beside(&mut cluster, 1, false), (0, 0));
 }

@@ -1,39 +1,51 @@
 //! Refuses new coflows while they would only queue, so that those already taken get the CPU and end.
 //!
 //! Overload shows in no one queue, since every thread of every host waits its turn. But a new coflow's
-//! *transit* passes through all of them: `steward/transit.rs` says when that ends. Once transits take too
-//! long, or many are under way and none ends, a tenant may have only as many under way as ended in the target
-//! time. By Little's law they then take about so long. A delay that transits also have with few under way is no
-//! queue of theirs, and refusals would not shorten it. So the target rises above it, and the limit grows.
-//! `journal/overload.md` has the measurements.
+//! *transit* passes through all of them: `steward/transit.rs` says when that ends. Overdue transits show a
+//! [`Jam`], of some hosts or of all.
+//!
+//! **A tenant may have only as many transits in a jam as left it in the target time, or a few, and fewer the later
+//! they are. A coflow that would not enter the jam is never refused.** By Little's law they then take about the
+//! target time. A delay that transits also have with few under way is no queue of theirs, and refusals would not
+//! shorten it. So the target rises above it, and the limit grows.
+//!
+//! `journal/overload.md` and `journal/overload-of-many-hosts.md` have the measurements.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod jam;
 
-use crate::control::link::Pace;
+use std::collections::{BTreeMap, VecDeque};
+
+pub use self::jam::Wait;
+use self::jam::{Clues, Jam};
+use crate::control::link::{Link, Pace};
 use crate::control::record::payer::Payer;
-use crate::{CoflowId, MILLISECOND, Nanos};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
-/// How long a transit may take, beyond its waits in the queues of slow links.
+/// How long a transit may take, beyond its waits in the queues of slow links. At twice that it is overdue.
 const TARGET: Nanos = 250 * MILLISECOND;
 const LINK_QUEUES: u64 = 8;
 /// The target rises to at most so many times itself: many hosts with a few transits each may share one queue.
 const MOST_TARGETS: u64 = 5;
 /// It follows the mean time of so many sparse transits.
 const SPARSE_TIMES: usize = 8;
-/// So many may always be under way, and in proportion fewer while each takes over twice the target.
+/// So many may be in a jam, and in proportion fewer as they grow later than overdue.
 const LEAST_TRANSITS: u64 = 8;
-/// So many quick transits begin a limit by their age, without waiting for one to end.
-const FLOOD: usize = 64;
 /// So many submissions may pass a new limit. A burst that ends within them is only slow, and none of it is refused.
-const GRACE: u32 = 32;
-/// In targets: how long the limit lasts with no refusal, and with no end of a transit.
+const GRACE: usize = 32;
+/// All hosts together have only this much of it, once the delay cannot be a slow disk's.
+const CLUSTER_GRACE: usize = 192;
+/// In targets: how long a limit lasts with no refusal and nothing overdue, and how long a transit counts.
 const CALM: u64 = 4;
 const STALLED: u64 = 40;
+const REVIEWS_PER_TARGET: u64 = 10;
 
 /// How long a transit's own work takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Work {
-    Quick,
+    /// It ends with the admission.
+    Checks,
+    /// It ends with the verdict.
+    Bytes,
     Long,
     /// Only its end will tell. It counts as under way for as long as a quick one might be.
     Unknown,
@@ -56,166 +68,250 @@ impl Passage {
 #[derive(Default)]
 pub struct Throttle(BTreeMap<Payer, Tenant>);
 
+struct Transit {
+    work: Work,
+    /// In order.
+    hosts: Vec<HostId>,
+    /// It began with few under way.
+    is_sparse: bool,
+    /// It is in the jam, or there is none.
+    counts: bool,
+    /// What it waited for at the last review.
+    wait: Option<Wait>,
+    has_met_fault: bool,
+}
+
 #[derive(Default)]
 struct Tenant {
-    /// For each kind of [`Work`], the transits that count as under way, oldest first.
-    transits: [BTreeSet<(Nanos, CoflowId)>; 3],
-    /// Those that began with few under way, and the times of the last such.
-    sparse: BTreeSet<CoflowId>,
+    transits: BTreeMap<(Nanos, CoflowId), Transit>,
+    /// How many of them count.
+    under_way: usize,
     sparse_times: VecDeque<Nanos>,
+    clues: Clues,
+    review_at: Nanos,
     limit: Option<Limit>,
 }
 
+#[derive(Default)]
 struct Limit {
-    /// When each transit of the last target's time ended.
+    jam: Jam,
+    /// When each transit of the last target's time left it.
     ended: VecDeque<Nanos>,
     /// The time of the last, and of the last whose work was unknown.
     took: Nanos,
     unknown_took: Nanos,
-    grace: u32,
+    /// The age of the oldest that is overdue, if any is or lately was.
+    overdue: Option<Nanos>,
+    graced: usize,
+    has_refused: bool,
     calm_at: Nanos,
-    stalled_at: Nanos,
 }
 
-fn target(pace: &Pace) -> Nanos {
+pub fn target(pace: &Pace) -> Nanos {
     TARGET + LINK_QUEUES * pace.queue_time()
 }
 
-fn least_transits(target: Nanos, took: Nanos) -> usize {
-    (LEAST_TRANSITS * 2 * target / took.max(2 * target)).max(1) as usize
-}
-
 impl Throttle {
-    pub fn begin(&mut self, passage: Passage) {
+    pub fn begin(&mut self, passage: Passage, hosts: Vec<HostId>) {
         let tenant = self.0.entry(passage.payer).or_default();
-        if tenant.under_way() < LEAST_TRANSITS as usize {
-            tenant.sparse.insert(passage.id);
-        }
-        tenant.transits[passage.work as usize].insert((passage.began, passage.id));
+        let counts = (tenant.limit.as_ref()).is_none_or(|it| it.jam.holds(&hosts));
+        let transit = Transit {
+            work: passage.work,
+            hosts,
+            is_sparse: tenant.under_way < LEAST_TRANSITS as usize,
+            counts,
+            wait: None,
+            has_met_fault: false,
+        };
+        tenant.under_way += usize::from(counts);
+        tenant.transits.insert((passage.began, passage.id), transit);
     }
 
-    /// It `is_timed` if its time speaks of load, and not of its own work or a fault.
-    pub fn end(&mut self, now: Nanos, pace: &Pace, passage: Passage, is_timed: bool) {
+    /// Its `hosts` are given if its time speaks of load, and not of its own work or a fault.
+    pub fn end(&mut self, now: Nanos, pace: &Pace, passage: Passage, hosts: Option<Vec<HostId>>) {
         let tenant = self.0.entry(passage.payer).or_default();
-        let counted = tenant.transits[passage.work as usize].remove(&(passage.began, passage.id));
-        let was_sparse = tenant.sparse.remove(&passage.id);
-        if is_timed {
-            let took = now - passage.began;
-            if was_sparse && counted {
-                tenant.sparse_times.push_front(took);
-                tenant.sparse_times.truncate(SPARSE_TIMES);
-            } else if took > MOST_TARGETS * target(pace)
-                || tenant.sparse_times.iter().all(|it| took > it + it / 4)
-            {
-                // It takes longer among many, so there is a queue.
-                tenant.sparse_times.clear();
-            }
-            let target = tenant.target(pace);
-            if took <= target {
-                // Those that it has left far behind wait for something else than the CPU.
-                let overtaken = passage.began.saturating_sub(2 * target);
-                for transits in &mut tenant.transits {
-                    drop_before(transits, overtaken);
-                }
-            } else if passage.is_slow(now, pace)
-                && tenant.under_way() >= least_transits(target, took)
-            {
-                tenant.begin_limit(now, target, took);
-            }
-            if let (Some(limit), Work::Unknown) = (&mut tenant.limit, passage.work) {
-                limit.unknown_took = took;
-            }
-            if let Some(limit) = tenant.limit_at(now, target) {
-                limit.ended.extend(counted.then_some(now));
-                (limit.took, limit.stalled_at) = (took, now + STALLED * target);
-            }
+        let transit = tenant.transits.remove(&(passage.began, passage.id));
+        tenant.under_way -= usize::from(transit.as_ref().is_some_and(|it| it.counts));
+        if let Some(hosts) = hosts.filter(|_| transit.as_ref().is_none_or(|it| !it.has_met_fault)) {
+            tenant.time(now, target(pace), passage, hosts, transit);
         }
-        if tenant.under_way() == 0 {
+        if tenant.transits.is_empty() {
             tenant.sparse_times.clear();
-            if tenant.limit.is_none() {
+            if tenant.limit.is_none() && !tenant.clues.has_late() {
                 self.0.remove(&passage.payer);
             }
         }
     }
 
-    /// The oldest of a flood of quick transits, if it is overdue.
-    pub fn overdue(&self, now: Nanos, pace: &Pace, payer: Payer) -> Option<CoflowId> {
-        let tenant = self.0.get(&payer)?;
-        let quick = &tenant.transits[Work::Quick as usize];
-        let &(began, id) = quick.first()?;
-        (quick.len() >= FLOOD && now - began > tenant.target(pace).max(2 * target(pace)))
-            .then_some(id)
+    /// The transits to ask about, if it is time for a [review](Self::review).
+    pub fn due(&self, now: Nanos, pace: &Pace, payer: Payer) -> Option<Vec<(Nanos, CoflowId)>> {
+        let tenant = self.0.get(&payer).filter(|it| it.review_at <= now)?;
+        let slow = (tenant.transits.keys()).take_while(|it| it.0 + target(pace) < now);
+        Some(slow.copied().collect())
     }
 
-    /// It `is_flooded` if a transit is [overdue](Self::overdue), and no fault explains that.
-    pub fn refuses(&mut self, now: Nanos, pace: &Pace, payer: Payer, is_flooded: bool) -> bool {
+    /// Finds the jam, from what those wait for. `None` is a fault.
+    pub fn review(
+        &mut self,
+        now: Nanos,
+        pace: &Pace,
+        payer: Payer,
+        waits: Vec<((Nanos, CoflowId), Option<Wait>)>,
+    ) {
+        let Some(tenant) = self.0.get_mut(&payer) else {
+            return;
+        };
+        for (key, wait) in waits {
+            tenant.transits.entry(key).and_modify(|transit| {
+                transit.has_met_fault |= wait.is_none();
+                transit.wait = wait;
+            });
+        }
+        tenant.review(now, target(pace));
+    }
+
+    /// Whether a new coflow of these hosts is refused, in a cluster of so many.
+    pub fn refuses(
+        &mut self,
+        now: Nanos,
+        link: &Link,
+        (payer, hosts): (Payer, &[HostId]),
+        cluster: usize,
+    ) -> bool {
+        let base = target(link.pace());
         let Some(tenant) = self.0.get_mut(&payer) else {
             return false;
         };
-        let target = tenant.target(pace);
-        if is_flooded {
-            tenant.begin_limit(now, target, 2 * target);
+        let target = tenant.target(base);
+        let Some(limit) = (tenant.limit.as_mut()).filter(|it| it.jam.holds(hosts)) else {
+            return false;
+        };
+        while (limit.ended.pop_front_if(|at| *at + target <= now)).is_some() {}
+        let delay = limit.took.max(limit.overdue.unwrap_or(0));
+        let least = (LEAST_TRANSITS * 2 * base / delay.max(2 * base)).max(1) as usize;
+        let counted = tenant.transits.values().filter(|it| it.counts);
+        if tenant.under_way < limit.ended.len().max(least)
+            || (limit.overdue.is_none() && !limit.has_refused)
+            || !limit.jam.is_shared(hosts, counted.map(|it| &it.hosts[..]))
+        {
+            return false;
         }
-        tenant.limit_at(now, target);
-        let under_way = tenant.under_way();
-        match &mut tenant.limit {
-            Some(limit)
-                if under_way >= least_transits(target, limit.took).max(limit.ended.len()) =>
-            {
-                limit.calm_at = now + CALM * target;
-                let is_spent = limit.grace == 0;
-                limit.grace = limit.grace.saturating_sub(1);
-                is_spent
-            }
-            _ => false,
-        }
+        let grace = match delay > MOST_TARGETS * base || link.strained_timeout() > 0 {
+            true => GRACE.min(CLUSTER_GRACE / cluster.max(1)),
+            false => GRACE,
+        };
+        limit.has_refused |= limit.graced >= grace;
+        limit.graced += 1;
+        limit.calm_at = now + CALM * target;
+        limit.has_refused
     }
-}
-
-/// Returns how many began before then.
-fn drop_before(transits: &mut BTreeSet<(Nanos, CoflowId)>, time: Nanos) -> usize {
-    (transits.extract_if(..(time, CoflowId([0; 16])), |_| true)).count()
 }
 
 impl Tenant {
-    fn target(&self, pace: &Pace) -> Nanos {
+    fn target(&self, base: Nanos) -> Nanos {
         let delay = self.sparse_times.iter().sum::<Nanos>() / self.sparse_times.len().max(1) as u64;
-        (delay + delay / 2).clamp(target(pace), MOST_TARGETS * target(pace))
+        (delay + delay / 2).clamp(base, MOST_TARGETS * base)
     }
 
-    fn under_way(&self) -> usize {
-        self.transits.iter().map(BTreeSet::len).sum()
+    fn overdue_after(&self, base: Nanos) -> Nanos {
+        self.target(base).max(2 * base)
     }
 
-    fn begin_limit(&mut self, now: Nanos, target: Nanos, took: Nanos) {
-        self.limit.take_if(|limit| limit.has_ended(now));
-        self.limit.get_or_insert(Limit {
-            ended: VecDeque::new(),
-            took,
-            unknown_took: 0,
-            grace: GRACE,
-            calm_at: now + CALM * target,
-            stalled_at: now + STALLED * target,
-        });
-    }
-
-    fn limit_at(&mut self, now: Nanos, target: Nanos) -> Option<&mut Limit> {
-        self.limit.take_if(|limit| limit.has_ended(now));
-        let limit = self.limit.as_mut()?;
-        while (limit.ended.pop_front_if(|at| *at + target <= now)).is_some() {}
-        let span = (2 * limit.unknown_took).clamp(target / 2, CALM * target);
-        let unknown = &mut self.transits[Work::Unknown as usize];
-        let outlasted = drop_before(unknown, now.saturating_sub(span));
-        // While quick ones are prompt, these were large, and the limit must grow with them too.
-        if span < target {
-            limit.ended.extend(std::iter::repeat_n(now, outlasted));
+    /// `transit` is gone if it has been under way for too long to count.
+    fn time(
+        &mut self,
+        now: Nanos,
+        base: Nanos,
+        passage: Passage,
+        hosts: Vec<HostId>,
+        transit: Option<Transit>,
+    ) {
+        let took = now - passage.began;
+        let counted = transit.as_ref().is_some_and(|it| it.counts);
+        let is_inside = (self.limit.as_ref()).is_none_or(|it| it.jam.holds(&hosts));
+        if counted && took > base / 2 && transit.as_ref().is_some_and(|it| it.is_sparse) {
+            self.sparse_times.push_front(took);
+            self.sparse_times.truncate(SPARSE_TIMES);
+        } else if is_inside
+            && (took <= base / 2
+                || took > MOST_TARGETS * base
+                || self.sparse_times.iter().all(|it| took > it + it / 4))
+        {
+            // The delay is gone, or it is longer among many and so a queue.
+            self.sparse_times.clear();
         }
-        Some(limit)
+        if let Some(limit) = self.limit.as_mut().filter(|_| is_inside) {
+            limit.ended.extend(counted.then_some(now));
+            limit.took = took;
+            if passage.work == Work::Unknown {
+                limit.unknown_took = took;
+            }
+        }
+        if took <= base {
+            // No queue lets one pass another by so much.
+            let oldest = self.transits.keys().next();
+            let has_passed = oldest.is_some_and(|it| it.0 + base / 2 + 4 * took < now);
+            let is_proof = has_passed && passage.work != Work::Checks;
+            let cleared = if is_proof { &hosts[..] } else { &[] };
+            self.clues.note_prompt(passage, cleared);
+            self.limit.iter_mut().for_each(|it| it.jam.clear(cleared));
+        } else if took > self.overdue_after(base) {
+            let wait = transit.and_then(|it| it.wait);
+            let wait = wait.unwrap_or_else(|| Wait::for_all(hosts));
+            self.clues.note_late(now + CALM * base, passage, wait);
+        }
     }
-}
 
-impl Limit {
-    fn has_ended(&self, now: Nanos) -> bool {
-        self.calm_at.min(self.stalled_at) <= now
+    fn review(&mut self, now: Nanos, base: Nanos) {
+        let (target, overdue_after) = (self.target(base), self.overdue_after(base));
+        self.review_at = now + base / REVIEWS_PER_TARGET;
+        if self.limit.take_if(|limit| limit.calm_at <= now).is_some() {
+            self.clues = Clues::default();
+        }
+        self.forget(now, base, target);
+        let overdue = (self.transits.iter()).take_while(|it| it.0.0 + overdue_after < now);
+        let overdue = overdue.filter(|it| matches!(it.1.work, Work::Checks | Work::Bytes));
+        let overdue = overdue.filter_map(|(key, it)| Some((key.0, it.work, it.wait.as_ref()?)));
+        let jam = (self.limit.as_ref()).and_then(|it| it.has_refused.then_some(&it.jam));
+        let found = self.clues.find_jam(now, overdue, jam);
+        (self.limit.iter_mut()).for_each(|limit| limit.overdue = None);
+        if let Some(jam) = found {
+            let limit = self.limit.get_or_insert_default();
+            (limit.jam, limit.overdue) = (jam, Some(0));
+            limit.calm_at = now + CALM * target;
+        }
+        self.under_way = 0;
+        for (&(began, _), transit) in &mut self.transits {
+            let is_excused = transit.has_met_fault && transit.wait.is_none();
+            transit.counts = !is_excused
+                && self.limit.as_ref().is_none_or(|limit| match limit.jam {
+                    // Those that a prompt one has left far behind wait for something else.
+                    Jam::Everywhere => !self.clues.has_prompt_since(began + 2 * base, transit.work),
+                    Jam::At(_) => limit.jam.holds(&transit.hosts),
+                });
+            self.under_way += usize::from(transit.counts);
+            if transit.counts
+                && matches!(transit.work, Work::Checks | Work::Bytes)
+                && let Some(overdue) = self.limit.as_mut().and_then(|it| it.overdue.as_mut())
+            {
+                *overdue = (now - began).max(*overdue);
+            }
+        }
+    }
+
+    /// Drops the transits that have been under way for too long to say anything of a queue.
+    fn forget(&mut self, now: Nanos, base: Nanos, target: Nanos) {
+        let span = (self.limit.as_ref()).map_or(CALM * target, |limit| {
+            (2 * limit.unknown_took).clamp(target / 2, CALM * target)
+        });
+        self.transits.retain(|&(began, _), transit| {
+            let is_unknown = transit.work == Work::Unknown;
+            let stays = now - began <= if is_unknown { span } else { STALLED * base };
+            // While quick ones are prompt, this one was large, and the limit must grow with it too.
+            if !stays && is_unknown && transit.counts && span < target {
+                (self.limit.iter_mut()).for_each(|limit| limit.ended.push_back(now));
+            }
+            stays
+        });
     }
 }

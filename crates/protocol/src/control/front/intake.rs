@@ -134,21 +134,33 @@ impl Control {
     }
 
     /// The repeat of a submission that this host knows of adds no work.
-    fn is_throttled(&mut self, id: CoflowId, tenant: &str) -> bool {
-        let is_known = self.stewards.contains_key(&id)
+    fn is_throttled(&mut self, id: CoflowId, tenant: &str, call: &Call) -> bool {
+        if self.stewards.contains_key(&id)
             || self.keeper.promised(id).is_some()
-            || self.keeper.is_released(id);
+            || self.keeper.is_released(id)
+        {
+            return false;
+        }
         let (now, payer) = (self.cx.now(), Payer::of(tenant));
-        let (throttle, pace) = self.cx.throttle();
-        let overdue = (throttle.overdue(now, pace, payer)).and_then(|it| self.stewards.get(&it));
-        let is_flooded = overdue.is_some_and(|it| !it.has_doubtful_member(&self.cx));
-        let (throttle, pace) = self.cx.throttle();
-        !is_known && throttle.refuses(now, pace, payer, is_flooded)
+        let (throttle, link) = self.cx.throttle();
+        if let Some(slow) = throttle.due(now, link.pace(), payer) {
+            let wait = |id| self.stewards.get(&id)?.wait(&self.cx);
+            let waits = Vec::from_iter(slow.into_iter().map(|key| (key, wait(key.1))));
+            let (throttle, link) = self.cx.throttle();
+            throttle.review(now, link.pace(), payer, waits);
+        }
+        let hosts = match call {
+            Call::Packed(packed) => Vec::from_iter(packed.hosts.iter().copied()),
+            _ => Vec::new(),
+        };
+        let cluster = self.cx.chain().active().len();
+        let (throttle, link) = self.cx.throttle();
+        throttle.refuses(now, link, (payer, &hosts), cluster)
     }
 
     /// A release is what relieves a full host, so it has room of its own.
     fn check_load(&mut self, id: CoflowId, tenant: &str, call: &Call) -> Result<(), Error> {
-        let is_throttled = call.is_submission() && self.is_throttled(id, tenant);
+        let is_throttled = call.is_submission() && self.is_throttled(id, tenant, call);
         let (cx, front) = (&self.cx, &mut self.front);
         let most = cx.config().max_calls as u64;
         let most = most.saturating_mul(if matches!(call, Call::Release) { 2 } else { 1 });

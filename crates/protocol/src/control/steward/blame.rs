@@ -26,7 +26,7 @@ fn nearly_lost(cx: &Context) -> Nanos {
 impl Steward {
     /// Runs at each tick of the link while a member is suspect.
     pub fn on_silence(&mut self, cx: &mut Context) {
-        self.abandon_transit(cx);
+        self.excuse_transit(cx);
         let undecided = (self.term.value.as_ref()).is_some_and(|record| record.verdict.is_none());
         let Some(crew) = &mut self.crew else { return };
         crew.spare_finished_receivers(cx);

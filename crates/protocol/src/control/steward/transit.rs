@@ -4,13 +4,14 @@
 //! declared size shows only at its verdict whether it was short.
 
 use super::Steward;
+use super::crew::waits::is_out;
 use crate::control::context::Context;
-use crate::control::context::throttle::{Passage, Work};
+use crate::control::context::throttle::{Passage, Wait, Work};
 use crate::control::record::Record;
 use crate::control::record::payer::Payer;
 use crate::control::shares::packed_call::Cut;
 use crate::transport::Policy;
-use crate::{MILLISECOND, Nanos};
+use crate::{HostId, MILLISECOND, Nanos};
 
 /// Members check so many flows within a few tens of milliseconds.
 const LIGHT_FLOWS: u64 = 4_096;
@@ -25,9 +26,17 @@ pub enum Milestone {
 
 pub struct Transit {
     passage: Passage,
-    end: Milestone,
     /// It may be short, but has not declared its size. So the transit goes on after its admission.
     is_unsized: bool,
+}
+
+impl Transit {
+    fn end(&self) -> Milestone {
+        match self.passage.work {
+            Work::Checks | Work::Long => Milestone::Admission,
+            Work::Bytes | Work::Unknown => Milestone::Completion,
+        }
+    }
 }
 
 fn is_short(cx: &Context, bytes: u64) -> bool {
@@ -38,20 +47,21 @@ impl Steward {
     pub(super) fn begin_transit(&mut self, cx: &mut Context, record: &Record, cut: Option<&Cut>) {
         let is_light = record.flows <= LIGHT_FLOWS;
         let passes_others = cx.policy() == Policy::FifoTiers && record.basis.priority >= 0;
+        let hosts = Vec::from_iter(cut.iter().flat_map(|cut| cut.parts.keys().copied()));
         let cut = cut.filter(|cut| is_light && passes_others && !cut.has_late);
         let passage = Passage {
             id: self.id,
             payer: Payer::of(&record.tenant),
             began: cx.now(),
-            work: if is_light { Work::Quick } else { Work::Long },
+            work: match cut.and_then(|cut| cut.bytes) {
+                Some(bytes) if is_short(cx, bytes) => Work::Bytes,
+                _ if is_light => Work::Checks,
+                _ => Work::Long,
+            },
         };
-        cx.throttle().0.begin(passage);
+        cx.throttle().0.begin(passage, hosts);
         self.transit = Some(Box::new(Transit {
             passage,
-            end: match cut.and_then(|cut| cut.bytes) {
-                Some(bytes) if is_short(cx, bytes) => Milestone::Completion,
-                _ => Milestone::Admission,
-            },
             // It is ranked by its estimate, if it has one.
             is_unsized: cut.is_some_and(|cut| cut.bytes.is_none())
                 && (record.estimate).is_none_or(|it| is_short(cx, it.total_bytes)),
@@ -59,41 +69,65 @@ impl Steward {
     }
 
     pub(super) fn reach(&mut self, cx: &mut Context, milestone: Milestone) {
-        let Some(mut transit) = self.transit.take_if(|it| it.end == milestone) else {
+        let Some(crew) = &self.crew else {
+            return self.abandon_transit(cx);
+        };
+        let Some(transit) = self.transit.take_if(|it| it.end() == milestone) else {
             return;
         };
-        let goes_on = std::mem::take(&mut transit.is_unsized);
-        let was_quick = match transit.passage.work {
+        let Transit {
+            mut passage,
+            is_unsized,
+        } = *transit;
+        let is_slow = passage.is_slow(cx.now(), cx.link().pace());
+        let was_quick = match passage.work {
             // A prompt admission says nothing of how fast such coflows move.
-            Work::Quick => !goes_on || transit.passage.is_slow(cx.now(), cx.throttle().1),
+            Work::Checks => !is_unsized || is_slow,
+            Work::Bytes => true,
             Work::Long => false,
-            Work::Unknown => (self.crew.as_ref()).is_some_and(|it| is_short(cx, it.saved().bytes)),
+            Work::Unknown => is_short(cx, crew.saved().bytes),
         };
-        end(
-            cx,
-            transit.passage,
-            was_quick && !self.has_doubtful_member(cx),
-        );
-        if goes_on {
-            (transit.passage.work, transit.end) = (Work::Unknown, Milestone::Completion);
-            cx.throttle().0.begin(transit.passage);
-            self.transit = Some(transit);
+        let is_timed = was_quick && !(is_slow && crew.has_fault(cx));
+        end(cx, passage, is_timed.then(|| crew.hosts().collect()));
+        if is_unsized {
+            passage.work = Work::Unknown;
+            cx.throttle().0.begin(passage, crew.hosts().collect());
+            let is_unsized = false;
+            self.transit = Some(Box::new(Transit {
+                passage,
+                is_unsized,
+            }));
         }
     }
 
-    pub fn has_doubtful_member(&self, cx: &Context) -> bool {
-        (self.crew.as_ref()).is_some_and(|crew| crew.has_doubtful_member(cx))
+    /// What its transit waits for, unless that is a fault.
+    pub fn wait(&self, cx: &Context) -> Option<Wait> {
+        let crew = self.crew.as_ref().filter(|crew| !crew.has_fault(cx))?;
+        let checks = crew.wait_for_checks();
+        if self.draft.is_none() {
+            return checks.or_else(|| crew.wait_for_bytes());
+        }
+        let keepers = cx.keepers_of(self.id);
+        let has_keepers = !keepers.iter().any(|&host| is_out(cx, host));
+        checks.or_else(|| has_keepers.then(|| Wait::for_all(Vec::new())))
     }
 
-    /// The coflow has been refused, has failed or waits for a silent host, or the term is over.
+    /// A member is suspect. If load does not explain that, the transit will never say anything of load.
+    pub(super) fn excuse_transit(&mut self, cx: &mut Context) {
+        if self.transit.is_some() && self.crew.as_ref().is_some_and(|it| it.has_fault(cx)) {
+            self.abandon_transit(cx);
+        }
+    }
+
+    /// The coflow has been refused or has failed, or the term is over.
     pub(super) fn abandon_transit(&mut self, cx: &mut Context) {
         if let Some(transit) = self.transit.take() {
-            end(cx, transit.passage, false);
+            end(cx, transit.passage, None);
         }
     }
 }
 
-fn end(cx: &mut Context, passage: Passage, is_timed: bool) {
-    let (now, (throttle, pace)) = (cx.now(), cx.throttle());
-    throttle.end(now, pace, passage, is_timed);
+fn end(cx: &mut Context, passage: Passage, hosts: Option<Vec<HostId>>) {
+    let (now, (throttle, link)) = (cx.now(), cx.throttle());
+    throttle.end(now, link.pace(), passage, hosts);
 }
