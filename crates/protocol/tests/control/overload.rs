@@ -216,6 +216,19 @@ fn so_are_short_coflows_that_are_admitted_faster_than_they_move() {
 }
 
 #[test]
+fn so_are_those_that_their_host_leaves_to_a_keeper() {
+    let mut cluster = Cluster::new(4);
+    cluster.paces.insert(2, (25 * FLOW_BYTES, 0));
+    cluster.on(0, |host, _| host.set_draining(true));
+    let calls = spread(&mut cluster, (2_000, SECOND / 200), |_| {
+        (0, shuffle(&[1], &[2]))
+    });
+    cluster.sleep(100 * SECOND);
+    let admitted = completed(&mut cluster, &calls);
+    assert!((240..800).contains(&admitted), "{admitted}");
+}
+
+#[test]
 fn a_burst_that_is_only_slow_is_all_taken() {
     let mut cluster = Cluster::new(3);
     let start = |n: u64| {

@@ -170,6 +170,10 @@ impl Throttle {
         tenant.review(now, target(pace));
     }
 
+    pub fn is_limited(&self, payer: Payer) -> bool {
+        self.0.get(&payer).is_some_and(|it| it.limit.is_some())
+    }
+
     /// Whether a new coflow of these hosts is refused, in a cluster of so many.
     pub fn refuses(
         &mut self,

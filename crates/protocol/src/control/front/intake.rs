@@ -3,16 +3,21 @@
 use super::Origin;
 use crate::control::Control;
 use crate::control::context::Clients;
-use crate::control::message::{Op, Standing};
+use crate::control::message::{Ask, Op, Standing};
 use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Leases};
 use crate::control::shares::packed_call::{Cut, PackedCall, Purpose};
 use crate::control::shares::{self, routes};
 use crate::request::{Call, Caller, Code, Error, Estimate, Request, RequestId, Response};
 use crate::transport::Port;
-use crate::{CoflowId, MILLISECOND};
+use crate::{CoflowId, HostId, MILLISECOND};
 
 const MIN_LEASE_MS: u64 = 100;
+
+fn overloaded(host: HostId, reason: &str) -> Error {
+    let error = Error::new(Code::Overloaded, format!("host {host} {reason}"));
+    error.at(host).retry_after(200)
+}
 
 impl Control {
     pub(in crate::control) fn take_request(
@@ -134,12 +139,17 @@ impl Control {
     }
 
     /// The repeat of a submission that this host knows of adds no work.
-    fn is_throttled(&mut self, id: CoflowId, tenant: &str, call: &Call) -> bool {
+    fn check_throttle(
+        &mut self,
+        id: CoflowId,
+        tenant: &str,
+        hosts: impl FnOnce() -> Vec<HostId>,
+    ) -> Result<(), Error> {
         if self.stewards.contains_key(&id)
             || self.keeper.promised(id).is_some()
             || self.keeper.is_released(id)
         {
-            return false;
+            return Ok(());
         }
         let (now, payer) = (self.cx.now(), Payer::of(tenant));
         let (throttle, link) = self.cx.throttle();
@@ -149,18 +159,42 @@ impl Control {
             let (throttle, link) = self.cx.throttle();
             throttle.review(now, link.pace(), payer, waits);
         }
-        let hosts = match call {
-            Call::Packed(packed) => Vec::from_iter(packed.hosts.iter().copied()),
-            _ => Vec::new(),
-        };
         let cluster = self.cx.chain().active().len();
         let (throttle, link) = self.cx.throttle();
-        throttle.refuses(now, link, (payer, &hosts), cluster)
+        if throttle.is_limited(payer) && throttle.refuses(now, link, (payer, &hosts()), cluster) {
+            let reason = format!(
+                "is being sent coflows of tenant {tenant:?} faster than the cluster admits them"
+            );
+            return Err(overloaded(self.cx.host(), &reason));
+        }
+        Ok(())
+    }
+
+    /// A submission that its front leaves to this host has its transit here, so the front cannot have judged it.
+    pub(in crate::control) fn check_handed_over(
+        &mut self,
+        from: HostId,
+        id: CoflowId,
+        ask: &Ask,
+    ) -> Result<(), Error> {
+        match &ask.op {
+            Op::Submit { whole, .. } if from != self.cx.host() && !ask.again => self
+                .check_throttle(id, &ask.caller.tenant, || {
+                    let batch = whole.as_ref().and_then(Entry::unpack);
+                    batch.iter().flat_map(shares::hosts).collect()
+                }),
+            _ => Ok(()),
+        }
     }
 
     /// A release is what relieves a full host, so it has room of its own.
     fn check_load(&mut self, id: CoflowId, tenant: &str, call: &Call) -> Result<(), Error> {
-        let is_throttled = call.is_submission() && self.is_throttled(id, tenant, call);
+        if call.is_submission() {
+            self.check_throttle(id, tenant, || match call {
+                Call::Packed(packed) => packed.hosts.iter().copied().collect(),
+                _ => Vec::new(),
+            })?;
+        }
         let (cx, front) = (&self.cx, &mut self.front);
         let most = cx.config().max_calls as u64;
         let most = most.saturating_mul(if matches!(call, Call::Release) { 2 } else { 1 });
@@ -169,19 +203,12 @@ impl Control {
             || (front.callers).is_over(cx.config(), tenant, most.saturating_mul(2))
         {
             format!("has too many calls in progress to take more from tenant {tenant:?}")
-        } else if is_throttled {
-            format!(
-                "is being sent coflows of tenant {tenant:?} faster than the cluster admits them"
-            )
         } else if !front.takes_manifest(cx, tenant, call) {
             "has too many manifests waiting to be sent".into()
         } else {
             return Ok(());
         };
-        let message = format!("host {} {reason}", cx.host());
-        Err(Error::new(Code::Overloaded, message)
-            .at(cx.host())
-            .retry_after(200))
+        Err(overloaded(cx.host(), &reason))
     }
 
     /// A whole submission also gives its cut.
