@@ -70,7 +70,6 @@ pub struct Throttle(BTreeMap<Payer, Tenant>);
 
 struct Transit {
     work: Work,
-    /// In order.
     hosts: Vec<HostId>,
     /// It began with few under way.
     is_sparse: bool,

@@ -4,7 +4,7 @@
 //! has been prompt since they began.** More load makes each of those surer, and no one host can cause them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{Passage, Work};
 use crate::{HostId, Nanos};
@@ -33,7 +33,8 @@ impl Wait {
 
 #[derive(Default)]
 pub enum Jam {
-    At(BTreeSet<HostId>),
+    /// With how often a review has found an overdue transit waiting for each.
+    At(BTreeMap<HostId, usize>),
     #[default]
     Everywhere,
 }
@@ -41,20 +42,23 @@ pub enum Jam {
 impl Jam {
     pub fn holds(&self, hosts: &[HostId]) -> bool {
         match self {
-            Self::At(jammed) => hosts.iter().any(|host| jammed.contains(host)),
+            Self::At(jammed) => hosts.iter().any(|host| jammed.contains_key(host)),
             Self::Everywhere => true,
         }
     }
 
-    /// Whether one of the `others` is at a jammed host among these. If not, they are tried, and may be cleared.
+    /// Whether one of the `others` has all of its worst hosts among these. If not, they are tried, and may be cleared.
     pub fn is_shared<'a>(
         &self,
         hosts: &[HostId],
         mut others: impl Iterator<Item = &'a [HostId]>,
     ) -> bool {
         let Self::At(jammed) = self else { return true };
-        let hosts = Vec::from_iter(hosts.iter().filter(|it| jammed.contains(it)));
-        others.any(|other| hosts.iter().any(|it| other.binary_search(it).is_ok()))
+        others.any(|other| {
+            let worst = other.iter().filter_map(|it| jammed.get(it)).max();
+            worst.is_some()
+                && (other.iter()).all(|it| jammed.get(it) != worst || hosts.contains(it))
+        })
     }
 
     pub fn clear(&mut self, hosts: &[HostId]) {
@@ -134,16 +138,20 @@ impl Clues {
             Some(Jam::Everywhere) if !has_common || most < NARROW_JAM => {
                 return Some(Jam::Everywhere);
             }
-            _ => BTreeSet::new(),
+            _ => BTreeMap::new(),
         };
         // Each is put down to the suspects that have never been cleared, and would explain the most others.
         let guilt = |host: &HostId| (!self.cleared.contains_key(host), named[host]);
         waits.sort_by_cached_key(|suspects| Reverse(suspects.iter().map(guilt).max()));
         for suspects in waits {
-            if !suspects.iter().any(|host| jammed.contains(host)) {
+            if !suspects.iter().any(|host| jammed.contains_key(host)) {
                 let most = suspects.iter().map(guilt).max();
-                jammed.extend(suspects.into_iter().filter(|it| Some(guilt(it)) == most));
+                let guilty = suspects.into_iter().filter(|it| Some(guilt(it)) == most);
+                jammed.extend(guilty.map(|host| (host, 0)));
             }
+        }
+        for (host, count) in named {
+            jammed.entry(host).and_modify(|sum| *sum += count);
         }
         Some(Jam::At(jammed))
     }
