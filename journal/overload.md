@@ -1,6 +1,7 @@
 # Refusing work under overload
 
 **Kept: each front limits a tenant's coflows in transit, once a transit has taken half a second.**
+[Later](overload-of-many-hosts.md), the limit came to hold only where the transits queue.
 
 A cluster that was short of CPU took every submission. All its stages then shared the cores, so few ended while the load lasted, and callers waited half a minute.
 
