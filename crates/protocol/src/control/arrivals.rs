@@ -23,7 +23,10 @@ impl Control {
         let mut waits = self.cx.greetings.is_waiting(from);
         match &mut message {
             Message::Member(_, ToMember::Join(brief, _)) if !self.cx.greetings.has_heard(from) => {
-                self.keeper.boot_of(&mut self.cx, from);
+                // An older host gains only the key in an open coflow's first share.
+                if !brief.sealed || self.cx.link().is_young(self.cx.now()) {
+                    self.keeper.boot_of(&mut self.cx, from);
+                }
                 brief.replayed = replayed && !self.cx.is_newcomer();
                 waits |= brief.replayed && self.seems_of_this_boot(from, brief);
             }

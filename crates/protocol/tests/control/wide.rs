@@ -2,7 +2,7 @@
 
 use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::manifest::Batch;
-use tagflow_protocol::request::Response;
+use tagflow_protocol::request::{Call, Response};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
@@ -81,7 +81,7 @@ fn from_senders(count: HostId, receivers: &[HostId]) -> Batch {
 
 #[test]
 fn a_transient_host_leaves_a_submission_to_a_keeper_only_if_it_would_have_to_greet_many_members() {
-    for (transient, senders, is_left) in [(300, 40, true), (300, 30, false), (200, 40, false)] {
+    for (transient, senders, is_left) in [(300, 17, true), (300, 16, false), (200, 40, false)] {
         let mut cluster = with_transient_hosts(transient);
         let id = cluster.submit(STABLE, from_senders(senders, &[0, 1]));
         completes(&mut cluster, id);
@@ -142,4 +142,19 @@ fn a_member_that_hears_its_steward_again_asks_for_nothing() {
     cluster.sleep(4 * SECOND);
     let names_it = |it: &Vec<u8>| it.windows(id.0.len()).any(|it| it == id.0);
     assert!(!cluster.datagrams.iter().any(names_it));
+}
+
+#[test]
+fn a_whole_coflow_costs_no_more_datagrams_among_old_strangers_than_the_next_one() {
+    let mut cluster = with_transient_hosts(9);
+    cluster.sleep(125 * SECOND);
+    let [first, next] = [(); 2].map(|()| {
+        cluster.datagrams.clear();
+        let (id, first) = (cluster.id(), Box::new(whole(from_senders(8, &[0, 1]))));
+        let wait_ms = 1_000;
+        cluster.ok(STABLE, id, Call::ThenWait { first, wait_ms });
+        cluster.sleep(20 * MILLISECOND);
+        cluster.datagrams.len()
+    });
+    assert!(first < next + 5, "{first}, and then {next}");
 }

@@ -12,7 +12,7 @@ use crate::control::shares::packed_call::Cut;
 use crate::{CoflowId, HostId};
 
 /// Handshakes with more members than this take longer than the way through a keeper.
-const MOST_STRANGERS: usize = 32;
+const MOST_STRANGERS: usize = 16;
 /// A handshake takes as long as it does to send so much of a packed manifest, and to cut it again.
 const BYTES_PER_STRANGER: usize = 1 << 10;
 
