@@ -158,3 +158,15 @@ fn a_whole_coflow_costs_no_more_datagrams_among_old_strangers_than_the_next_one(
     });
     assert!(first < next + 5, "{first}, and then {next}");
 }
+
+#[test]
+fn no_member_waits_for_the_draft_of_a_steward_that_is_destroyed() {
+    let mut cluster = with_transient_hosts(2);
+    let (steward, sender, id) = (STABLE, STABLE + 1, cluster.id());
+    cluster.start(steward, id, whole(shuffle(&[sender], &[0])));
+    cluster.kill(steward);
+    cluster.propose(Change::Destroyed(steward));
+    assert_eq!(cluster.hosts[&sender].stats().coflows_joined, 1);
+    cluster.sleep(12 * SECOND);
+    assert_eq!(cluster.hosts[&sender].stats().coflows_joined, 0);
+}

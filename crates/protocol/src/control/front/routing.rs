@@ -18,10 +18,11 @@ use crate::{CoflowId, HostId, MILLISECOND, SECOND};
 /// Hops after which a call pauses between tries, as stewards may be duelling.
 const EAGER_HOPS: u32 = 4;
 
-/// Whether the host is silent, though not yet for as long as a steward may work on a draft.
+/// Whether the host is silent, though not yet for as long as a steward may work on a draft. One that has left
+/// will not be heard again.
 fn is_hushed(cx: &Context, host: HostId) -> bool {
     let longest = (cx.config().call_timeout).min(cx.config().host_timeout / 2);
-    cx.link().is_suspect(host) && cx.link().silence(host) < longest
+    cx.is_peer(host) && cx.link().is_suspect(host) && cx.link().silence(host) < longest
 }
 
 impl Control {
