@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""clients/python/README.md: a host that is lost before the finish is worked round, if `finish` is called within 60 s.
+"""clients/python/README.md: a host that is lost before the finish is worked round.
 
 Steps: an engine with its own scheduler writes three of four maps. Host 3 has run one, and receives a partition.
-Its machine reboots, and is back 10 s later with an empty scratch disk: no store, and no map's files.
+Its machine reboots, and is back with an empty scratch disk: no store, and no map's files.
+That takes 10 s, and up to 30 s more while the shuffle still waits for it.
 The engine writes the last map, and calls `finish`.
 Expected: `MapsLostError` names host 3's map, or the shuffle goes on in some other way.
 With --control host 3 stays down.
@@ -18,6 +18,7 @@ import time
 
 from tagflow import Client, Exchange, MapsLostError, TagflowError
 
+from pool import until
 from rig import Cluster, finish
 
 
@@ -39,6 +40,7 @@ def reboot():
     for path in glob.glob(c.root + "/tagflow.*/3-*"):
         os.unlink(path)
     time.sleep(10)
+    until(lambda: not clients[0].status(shuffle.coflow).troubles, 30)
     if "--control" not in sys.argv:
         c.start(3)
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """clients/python/README.md: a `write` on a draining host raises `DrainingError`, and the map goes elsewhere.
 
 Steps: host 4 runs maps and receives no partition. It writes map 0, and an operator runs `tagflow drain --move` there.

@@ -10,8 +10,8 @@ import secrets
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _lost, _trial
@@ -25,6 +25,7 @@ from ._errors import (
     UnreachableError,
 )
 from ._files import MapFiles, Pieces, within
+from ._lookout import Lookout
 from ._read import B
 from ._refetch import refetching
 from ._refusals import (
@@ -129,6 +130,9 @@ class Exchange:
             timeout=deadline.left,
         )
         client._hold(self.coflow, self._held, deadline.left)
+        self._lookout = Lookout()
+        if coflow is None:
+            self._lookout.start(client, self.coflow, self._mend_unasked)
 
     def __enter__(self) -> "Self":
         return self
@@ -174,7 +178,7 @@ class Exchange:
         running: dict[concurrent.futures.Future[Written | TagflowError], int] = {}
         outage: Deadline | None = None
         senders: dict[int, int | None] = {}
-        try:
+        with self._lookout.relieved(), _cancelling(running):
             while deadline.left:
                 for number in due:
                     senders.pop(number, None)
@@ -209,9 +213,6 @@ class Exchange:
                     due += self._mend(status, senders, deadline)
                     look.renew()
             raise TimeoutError(f"the maps were not all written after {timeout} s")
-        finally:
-            for future in running:
-                future.cancel()
 
     def write(self, map: int, pieces: Pieces, *, timeout: float = math.inf) -> Written:
         """Starts to send one map's pieces, from files on this host.
@@ -237,8 +238,11 @@ class Exchange:
         It raises `MapsLostError` for the maps of a lost sender. Without what `write` returned,
         it must name every map that has not arrived.
         """
-        deadline = Deadline(timeout)
-        senders = dict.fromkeys(range(self.maps)) | dict(written)
+        with self._lookout.relieved():
+            senders = dict.fromkeys(range(self.maps)) | dict(written)
+            return self._finish(senders, Deadline(timeout))
+
+    def _finish(self, senders: Mapping[int, int | None], deadline: Deadline) -> Status:
         status = self._unless_failed(deadline)
         if (found := status.flows // self.partitions) != self.maps:
             raise ValueError(f"{found} of the shuffle's {self.maps} maps are written")
@@ -307,6 +311,7 @@ class Exchange:
     def release(self, *, timeout: float = math.inf) -> None:
         """Ends the shuffle for every process, and frees its bytes and its files."""
         deadline = Deadline(timeout)
+        self._lookout.stop()
         with self._held:
             self._client.release(self.coflow, timeout=deadline.left)
         # A host with no root has no files.
@@ -347,6 +352,10 @@ class Exchange:
             return True
         stocks = client.inventory(self.coflow, timeout=deadline.left)
         return all(it.answered for it in stocks)
+
+    def _mend_unasked(self, status: Status) -> None:
+        """`finish` finds the maps that this has parked."""
+        self._mend(status, dict.fromkeys(range(self.maps)), Deadline())
 
     def _mend(
         self, status: Status, senders: Mapping[int, int | None], deadline: Deadline
@@ -438,6 +447,15 @@ class Exchange:
         if status.state == "failed":
             raise CoflowFailedError(status)
         return status
+
+
+@contextmanager
+def _cancelling(futures: Iterable[concurrent.futures.Future[Any]]) -> Iterator[None]:
+    try:
+        yield
+    finally:
+        for future in futures:
+            future.cancel()
 
 
 def _attempt(

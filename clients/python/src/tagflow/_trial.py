@@ -66,7 +66,7 @@ def unfit_strangers(
     seen = _seen(coflow)
     known, silent = seen.members, seen.silent
     if time.monotonic() - seen.last_batch > _SURE_SECONDS and isinstance(
-        ask(client, coflow, hosts, 0, deadline), DrainingError
+        ask(client, coflow, hosts, 0, deadline), RefusedError
     ):
         _learn_members(client, coflow, deadline)
     while strangers := hosts - known:
@@ -95,6 +95,9 @@ def _learn_members(client: Client, coflow: str, deadline: Deadline) -> None:
     )
     holders = (holder for stock in stocks for holder in stock.holders)
     leaving = {it.host for it in holders if it.state == "leaving"}
+    # The inventory does not show a host that only sends.
+    if "unmoved_coflows" in (here := client.host(timeout=deadline.left)):
+        leaving.add(here["host"])
     known.update({it.host for it in stocks} - leaving)
     known.difference_update(leaving)
 
