@@ -29,6 +29,6 @@ A wrong first step: refusing second outputs alone would have let a straggler fro
 A query is stopped if it loses an unkept map whose count of rows varies, such as a partial limit for `rank()` with ties, even before a task has read it. A cleaned shuffle whose maps give other rows stops the same jobs as one that was lost.
 The driver keeps each map's tally until the dependency is collected.
 
-## Left
+## Later
 
-Spark's executor can store an answer with the old list after it has heard of the new epoch. That takes a pause of the executor for as long as a map runs again. It was seen by reading, and has not been shown.
+Spark's executor can store an answer with the old list after it has heard of the new epoch. So [an admission now names the outputs that no list may have](bugs/spark-executor-stores-outdated-list.md).

@@ -15,17 +15,20 @@ import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.MapOutputTrackerWorker;
 import org.apache.spark.Partitioner;
+import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.ShuffledRDD;
+import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.serializer.KryoSerializer;
 import scala.Product;
 import scala.Tuple2;
+import scala.concurrent.duration.Duration;
 
 /** Jobs on JVM RDDs, whose shuffles combine and sort in the reader as no SQL or Python job does. */
 public final class RddJobs {
@@ -297,13 +300,53 @@ public final class RddJobs {
                 Path host = Path.of(System.getenv("SPARK_LOCAL_IP"));
                 Files.createSymbolicLink(Path.of(gate, "host"), host);
                 waitAt(gate);
-                ((MapOutputTrackerWorker) SparkEnv.get().mapOutputTracker()).mapStatuses().clear();
+                lists().clear();
               }
               return found.iterator();
             },
             false);
     // Spark ends every job that is computed from the RDD of one that has failed.
     return List.of(numbers.filter(n -> true), held.coalesce(1));
+  }
+
+  /**
+   * A map's rows go to partition 1, or to partition 0 once the gate is open. One task reads both.
+   * For the first, its executor has the list of outputs from before this returned, as if Spark's
+   * answer had come after the next epoch.
+   */
+  public static JavaRDD<Integer> swervingWithLateList(JavaSparkContext spark, int rows, String gate)
+      throws Exception {
+    var pairs =
+        spark
+            .parallelize(IntStream.range(0, rows).boxed().toList(), 12)
+            .keyBy(n -> Files.exists(Path.of(gate, "open")) ? 0 : 1)
+            .partitionBy(new HashPartitioner(2));
+    // This runs the maps, and reads none of them.
+    var shuffle = (ShuffleDependency<?, ?, ?>) pairs.rdd().dependencies().head();
+    spark.sc().submitMapStage(shuffle).ready(Duration.Inf(), null);
+    var master = (MapOutputTrackerMaster) spark.env().mapOutputTracker();
+    MapStatus[] old = master.shuffleStatuses().apply(0).withMapStatuses(MapStatus[]::clone);
+    JavaRDD<Integer> late =
+        spark
+            .parallelize(List.of(0), 1)
+            .filter(
+                n -> {
+                  lists().put(0, old);
+                  return false;
+                });
+    JavaRDD<Integer> forgetful =
+        pairs
+            .values()
+            .mapPartitions(
+                some -> {
+                  lists().clear();
+                  return some;
+                });
+    return late.union(forgetful).coalesce(1);
+  }
+
+  private static scala.collection.mutable.Map<Object, MapStatus[]> lists() {
+    return ((MapOutputTrackerWorker) SparkEnv.get().mapOutputTracker()).mapStatuses();
   }
 
   /** Makes the calls of a rollback and of a migration, for the application's first map. */

@@ -41,6 +41,12 @@ def cases() -> Iterator[list[str]]:
     for pair in twins:
         yield ["true", *(attempt([[row, 0]]) for row in pair)]
     yield ["false", attempt([[Set(1), Set(2)]]), attempt([[Set(2)], [Set(1)]])]
+    for value in "text", b"bytes", (1, "pair"), (1, 2, 3, ("deep",)):
+        twin = pickle.loads(pickle.dumps(value))
+        yield ["false", *(attempt([[(value, it, own, own)]]) for it in (value, twin))]
+    for holder in ([1],), bytearray(1):
+        twin = pickle.loads(pickle.dumps(holder))
+        yield ["true", *(attempt([[(holder, it)]]) for it in (holder, twin))]
     for alike in (0.1 + 0.2, 0.3), ([1, 2], [2, 1]), ({1: 2, 3: 4}, {3: 4, 1: 2}):
         yield ["true", *(attempt([[row]]) for row in alike)]
     yield ["false", attempt([[1, [2], 3.5]]), attempt([[3.5], [[2], 1]])]

@@ -34,8 +34,8 @@ def passed(outcome: Outcome) -> Outcome:
 
 
 def stopped_for_its_rows(outcome: Outcome) -> None:
-    said = outcome.error[:1000] or outcome.first
-    require("ran again, and its rows changed" in said, f"the job gave {said}")
+    said = outcome.error or outcome.first
+    require("ran again, and its rows changed" in said, f"the job gave {said[:1000]}")
 
 
 def first_half(app: Application, kind: str = "salted", padding: int = 0) -> None:

@@ -127,6 +127,34 @@ def list_is_fetched_again(ordeal: Ordeal) -> None:
     halves.stopped_for_its_rows(app.run(("end_forgetful",)))
 
 
+def list_comes_late(ordeal: Ordeal) -> None:
+    """An executor stores a list from before the rows changed, in which their new partition is empty."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    gate = halves.new_gate(bed)
+    halves.passed(app.run(("begin_swerving", ROWS, str(gate))))
+    (gate / "open").touch()
+    lose_executors(bed, app, *bed.workers)
+    counted(app.run(("end_swerving",)), ROWS)
+
+
+def changed_rows_are_in_state_store(ordeal: Ordeal) -> None:
+    """An executor keeps the state that it made of the old rows, and may get its partition back."""
+    narrow = {"spark.sql.shuffle.partitions": "12"}
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS | narrow)
+    gate = halves.new_gate(bed)
+    app.start(("first_batch", ROWS, str(gate)))
+    halves.await_tasks(gate, 3)
+    others = set(bed.workers) - {host_at(bed, gate)}
+    lose_executors(bed, app, *others)
+    outcome = app.finish()
+    (gate / "open").touch()
+    if outcome.error:
+        halves.stopped_for_its_rows(outcome)
+    else:
+        lose_executors(bed, app, *others)
+        counted(app.run(("empty_batch", str(gate))), ROWS)
+
+
 def plan_has_dropped_limit(ordeal: Ordeal) -> None:
     """No task has read the rows that change. The job goes on if there are as many as before."""
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)

@@ -135,6 +135,55 @@ class ListingJobs(EtlJobs):
     def end_forgetful(self) -> list[str]:
         return each_once(json.loads(self._branches[1].result().toString()))
 
+    def begin_swerving(self, rows: int, gate: str) -> list[str]:
+        context: Any = self.spark.sparkContext
+        make = context._jvm.RddJobs.swervingWithLateList
+        self._kept = make(context._jsc, rows, gate)
+        return []
+
+    def end_swerving(self) -> list[str]:
+        return each_once(json.loads(self._kept.collect().toString()))
+
+    def first_batch(self, rows: int, gate: str) -> list[str]:
+        """A stream counts numbers by a random key. Partition 0 of its store leaves its host at the gate.
+
+        The first three tasks of the stage after the store wait there until the batch ends.
+        """
+
+        def mark(index: int, some: Iterable[Any]) -> Iterable[Any]:
+            if index == 0:
+                is_first(gate)
+            return some
+
+        def hold(index: int, some: Iterable[Any]) -> Iterable[Any]:
+            if not Path(gate, f"{index}.waiting").exists():
+                wait_at(gate, index)
+            return some
+
+        def add_up(frame: Any, _: int) -> None:
+            dealt = frame.rdd.mapPartitionsWithIndex(mark).repartition(3)
+            found = dealt.mapPartitionsWithIndex(hold).collect()
+            self._found = [sum(it[column] for it in found) for column in (1, 2)]
+
+        folder = Path(f"{gate}.input")
+        folder.mkdir()
+        for part in range(WIDTH):
+            lines = (f"{it}\n" for it in range(part, rows, WIDTH))
+            (folder / str(part)).write_text("".join(lines))
+        key = f.expr("right(reflect('java.lang.Math', 'random'), 2)")
+        numbers = self.spark.readStream.schema("n long").csv(str(folder))
+        counts = numbers.groupBy(key.alias("key")).agg(f.count("n"), f.sum("n"))
+        sink = counts.writeStream.outputMode("complete").foreachBatch(add_up)
+        self._kept = sink.option("checkpointLocation", f"{gate}.state").start()
+        self._kept.processAllAvailable()
+        return []
+
+    def empty_batch(self, gate: str) -> list[str]:
+        """Gives the sums of the store."""
+        Path(f"{gate}.input", "none").write_text("\n")
+        self._kept.processAllAvailable()
+        return [str(tuple(self._found))]
+
     def limited(self, gate: str, grows: bool) -> list[str]:
         """Its plan drops the limit, while a shuffle of 60 rows waits for the other branch."""
 

@@ -41,14 +41,16 @@ final class ObjectCheck {
       differ(each, "an array's type", n -> n == 1 ? new int[] {1} : new long[] {1});
       differ(each, "a text's type", n -> n == 1 ? "a" : new StringBuilder("a"));
     }
-    // Small numbers, and then texts that each have a place in the memo.
+    // Small numbers, texts that each have a place in the memo, and references to the first.
     longTupleIsRead(15_000_000, new byte[] {'K', 0});
     longTupleIsRead(4_000_000, new byte[] {(byte) 0x8c, 1, 'a', (byte) 0x94});
+    longTupleIsRead(15_000_000, new byte[] {'h', 0});
   }
 
   /** The batch is the tuple, and then None. It is too large to be cut, and its end still counts. */
   private static void longTupleIsRead(int items, byte[] item) {
-    var pickle = ByteBuffer.allocate(items * item.length + 7).put("]((".getBytes());
+    var pickle = ByteBuffer.allocate(items * item.length + 11).put("]((".getBytes());
+    pickle.put(new byte[] {(byte) 0x8c, 1, 'a', (byte) 0x94});
     for (int n = 0; n < items; n++) {
       pickle.put(item);
     }

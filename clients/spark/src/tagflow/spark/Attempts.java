@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * On the driver: whether a shuffle's maps have changed it when they ran again.
@@ -25,6 +27,11 @@ final class Attempts {
 
   private final Deque<Rerun> unjudged = new ArrayDeque<>();
   private long changedAt;
+
+  /** The outputs that others had replaced by the latest change, and those replaced since. */
+  private final Set<Long> superseded = new HashSet<>();
+
+  private final Set<Long> replacedSince = new HashSet<>();
 
   private boolean hasPlan;
   private boolean hasBeenWhole;
@@ -60,8 +67,11 @@ final class Attempts {
       Tally before = tallies.get(rerun.before);
       Tally after = tallies.get(rerun.after);
       boolean isKnown = before != null && after != null;
+      replacedSince.add(rerun.before);
       if (!isKnown || !after.hasRowsOf(before)) {
         changedAt = Math.max(changedAt, rerun.nextTask);
+        superseded.addAll(replacedSince);
+        replacedSince.clear();
       }
       if (rerun.wasCounted) {
         isGainKnown &= isKnown;
@@ -74,6 +84,11 @@ final class Attempts {
   /** A task with a lower ID may have read other rows than it would now. Zero if none may. */
   synchronized long changedAt() {
     return changedAt;
+  }
+
+  /** A list with one of these outputs is from before the latest change. */
+  synchronized Set<Long> superseded() {
+    return Set.copyOf(superseded);
   }
 
   /** Whether a plan was made for another count of rows. It may have dropped a limit or a sort. */

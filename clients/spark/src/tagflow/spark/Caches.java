@@ -8,16 +8,24 @@ import java.util.function.Predicate;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.RDD;
 
-/** On the driver: whether a stage leaves a shuffle's rows in a cache, or in a checkpoint. */
+/** On the driver: whether a stage leaves a shuffle's rows in a cache, a checkpoint or a state store. */
 final class Caches {
   private Caches() {}
 
   /** Whether an RDD between the shuffle and the stage's {@code last} is persisted. */
   static boolean canFill(RDD<?> last, int shuffle) {
     Predicate<RDD<?>> isCached =
-        rdd -> rdd.getStorageLevel().isValid() || rdd.checkpointData().isDefined();
+        rdd -> rdd.getStorageLevel().isValid() || rdd.checkpointData().isDefined() || hasState(rdd);
     var cached = withinStage(List.of(last)).stream().filter(isCached).toList();
     return withinStage(cached).stream().anyMatch(rdd -> reads(rdd, shuffle));
+  }
+
+  /**
+   * A stream's task commits its state before it ends, and its executor keeps that version for the
+   * next batch. This goes by name, since the classes have moved between Sparks.
+   */
+  private static boolean hasState(RDD<?> rdd) {
+    return rdd.getClass().getName().contains("StateStore");
   }
 
   static boolean reads(RDD<?> rdd, int shuffle) {

@@ -6,8 +6,10 @@ import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -24,11 +26,13 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.rpc.RpcEndpointRef;
 import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.shuffle.MetadataFetchFailedException;
 import org.apache.spark.unsafe.Platform;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Admit;
+import tagflow.spark.Messages.Admitted;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Crowded;
 import tagflow.spark.Messages.Declined;
@@ -57,6 +61,7 @@ import tagflow.spark.Messages.Shunned;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
 import tagflow.spark.Messages.Unreadable;
+import tagflow.spark.Read.Block;
 
 /** An executor's dealings with the driver: its own site, the others', and its stages' coflows. */
 final class ExecutorAgent implements ExecutorPlugin {
@@ -268,25 +273,46 @@ final class ExecutorAgent implements ExecutorPlugin {
   }
 
   /**
-   * One task asks for all, and again only once the executor has fetched the list of outputs anew.
-   * The task must have located its blocks already.
+   * Gives a read's blocks, once it is admitted with the very list of outputs that they are from.
    *
-   * @return the milliseconds for which this task was told to ask again
+   * <p>Spark can store a list after it has heard of a later epoch. Such a list is fetched again.
    */
-  long awaitAdmission(TaskContext task, int shuffle) {
-    var request = new Admit(StageAttempt.of(task), shuffle);
+  List<List<Block>> locateAdmitted(Read read) {
+    int shuffle = read.dependency().shuffleId();
+    if (!(SparkEnv.get().mapOutputTracker() instanceof MapOutputTrackerWorker tracker)) {
+      var blocks = read.locate();
+      awaitAdmission(read, null);
+      return blocks;
+    }
+    var lists = tracker.mapStatuses();
+    while (true) {
+      MapStatus[] list = lists.get(shuffle).getOrElse(() -> null);
+      var blocks = read.locate();
+      if (list != null && lists.get(shuffle).contains(list)) {
+        if (awaitAdmission(read, list)) {
+          return blocks;
+        }
+        lists.remove(shuffle);
+      }
+    }
+  }
+
+  /**
+   * One task asks for all, and again only once the executor has fetched the list of outputs anew.
+   *
+   * @return false if the list is outdated
+   */
+  private boolean awaitAdmission(Read read, MapStatus[] list) {
+    TaskContext task = read.task();
+    var request = new Admit(StageAttempt.of(task), read.dependency().shuffleId());
     var admitted = stages.computeIfAbsent(request.stage(), a -> new Membership()).admitted;
-    Object list =
-        SparkEnv.get().mapOutputTracker() instanceof MapOutputTrackerWorker tracker
-            ? tracker.mapStatuses().get(shuffle).getOrElse(() -> null)
-            : null;
     long start = System.nanoTime();
     long waited = 0;
     while (true) {
       synchronized (admitted) {
+        var known = admitted.get(request);
         Object answer;
         try {
-          var known = admitted.get(request);
           answer = list != null && known != null && known.get() == list ? true : ask(request);
         } catch (Unserved e) {
           throw new IllegalStateException(e.getMessage());
@@ -295,16 +321,24 @@ final class ExecutorAgent implements ExecutorPlugin {
           throw new TaskKilledException(declined.reason());
         } else if (answer instanceof Missing) {
           Platform.throwException(
-              new MetadataFetchFailedException(shuffle, task.partitionId(), Read.DROPPED));
+              new MetadataFetchFailedException(request.shuffle(), task.partitionId(), Read.DROPPED));
         } else if (answer != null) {
+          read.metrics().incFetchWaitTime(waited);
+          if (list != null && answer instanceof Admitted terms && hasAny(list, terms.superseded())) {
+            return false;
+          }
           admitted.put(request, new WeakReference<>(list));
-          return waited;
+          return true;
         }
         // With the lock, so that the driver is asked as often by many tasks as by one.
         Daemon.pause(Math.min(5 + waited / 10, POLL_MS_MAX));
         waited = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
       }
     }
+  }
+
+  private static boolean hasAny(MapStatus[] list, Set<Long> outputs) {
+    return Arrays.stream(list).anyMatch(it -> it != null && outputs.contains(it.mapId()));
   }
 
   /** The executors that have this pack, once they have all had their chance. */

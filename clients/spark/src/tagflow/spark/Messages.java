@@ -209,10 +209,13 @@ final class Messages {
   record Tallied(int shuffle, long map, Tally tally, long millis) implements Serializable {}
 
   /**
-   * An executor asks whether a stage may read the outputs that Spark now lists. The answer is true,
-   * a {@link Declined}, a {@link Missing}, or null for "ask again".
+   * An executor asks whether a stage may read the outputs that Spark now lists. The answer is an
+   * {@link Admitted}, a {@link Declined}, a {@link Missing}, or null for "ask again".
    */
   record Admit(StageAttempt stage, int shuffle) implements Serializable {}
+
+  /** It holds for any list of the shuffle's outputs that has none of these. */
+  record Admitted(Set<Long> superseded) implements Serializable {}
 
   /** A map was lost before it was kept, and must run again before anything reads its shuffle. */
   record Missing() implements Serializable {}

@@ -21,6 +21,7 @@ final class Pickles {
   /** These bound the memory, and the time for rows that share a large object. */
   private static final int OPCODES_MAX = 1 << 20;
 
+  private static final int REFERENCES_MAX = 1 << 21;
   private static final int STEPS_PER_OPCODE = 16;
   private static final int STEPS_FREE = 1 << 16;
 
@@ -32,6 +33,9 @@ final class Pickles {
     long digest;
 
     Op[] takes;
+
+    /** A text, bytes or a tuple. Whether equal ones are one object can follow the order of rows. */
+    boolean isImmutable;
 
     /** The next and the last opcode that ran while this value was on top, such as to fill it. */
     Op next;
@@ -52,6 +56,7 @@ final class Pickles {
   private final List<Op> rows = new ArrayList<>();
   private final Deque<Op> unseen = new ArrayDeque<>();
   private int opcodes;
+  private int references;
   private long steps;
 
   private Pickles(byte[] pickle) {
@@ -94,8 +99,10 @@ final class Pickles {
       case '(' -> marks.push(stack.size());
       // MEMOIZE, BINGET and LONG_BINGET.
       case 0x94 -> memo.add(top());
-      case 'h' -> stack.add(memo.get(in.get(start + 1) & 0xff));
-      case 'j' -> stack.add(memo.get(in.getInt(start + 1)));
+      case 'h', 'j' -> {
+        require(++references <= REFERENCES_MAX);
+        stack.add(memo.get(code == 'h' ? in.get(start + 1) & 0xff : in.getInt(start + 1)));
+      }
       // APPEND, APPENDS, SETITEM, SETITEMS, ADDITEMS, BUILD and POP leave no value of their own.
       case 'a', 'e', 's', 'u', 0x90, 'b', '0' -> {
         Op op = take(code, start);
@@ -122,6 +129,11 @@ final class Pickles {
     int count = valuesTaken(code);
     var op = new Op();
     op.digest = Digest.of(in.array(), start, in.position() - start, count);
+    op.isImmutable =
+        switch (code) {
+          case 'C', 'B', 'X', 0x8c, 0x8d, 0x8e, 't', 0x85, 0x86, 0x87 -> true;
+          default -> false;
+        };
     op.takes = count == 0 ? NONE : new Op[count];
     while (count > 0) {
       op.takes[--count] = stack.remove(stack.size() - 1);
@@ -129,19 +141,24 @@ final class Pickles {
     return op;
   }
 
-  /** An opcode that comes again counts by its place, so cycles and shared objects are told apart. */
+  /**
+   * An opcode that comes again counts by its place, so cycles and shared objects are told apart.
+   * An immutable value counts as if it were spelled out each time.
+   */
   private long digestOf(int row) {
     long digest = 0;
     int places = 0;
     for (unseen.push(rows.get(row)); !unseen.isEmpty(); ) {
       Op op = unseen.pop();
-      require(op != batch && ++steps <= STEPS_FREE + (long) STEPS_PER_OPCODE * opcodes);
+      require(op != batch && ++steps <= STEPS_FREE + (long) STEPS_PER_OPCODE * opcodes + references);
       if (op.row == row) {
         digest = Digest.join(digest, op.place);
         continue;
       }
-      op.row = row;
-      op.place = places++;
+      if (!op.isImmutable || op.next != null) {
+        op.row = row;
+        op.place = places++;
+      }
       digest = Digest.join(digest, op.next == null ? op.digest : ~op.digest);
       if (op.next != null) {
         unseen.push(op.next);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import org.apache.spark.scheduler.ResultStage;
 import tagflow.spark.Messages.Admit;
+import tagflow.spark.Messages.Admitted;
 import tagflow.spark.Messages.Declined;
 import tagflow.spark.Messages.StageAttempt;
 
@@ -55,6 +56,7 @@ final class Readers {
   synchronized Serializable admit(
       Admit request, Stage stage, Attempts maps, LongConsumer outdate) {
     long changedAt = maps.changedAt();
+    var superseded = maps.superseded();
     Reading reading = running.get(stage.attempt);
     if (reading == null) {
       var definition = stage.definition();
@@ -80,7 +82,7 @@ final class Readers {
         outdate.accept(reading.date);
       }
     }
-    return true;
+    return new Admitted(superseded);
   }
 
   synchronized boolean hasAdmittedAny() {

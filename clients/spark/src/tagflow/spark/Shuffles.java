@@ -3,6 +3,7 @@ package tagflow.spark;
 import java.io.Serializable;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import scala.collection.JavaConverters;
 import tagflow.spark.Messages.Admit;
+import tagflow.spark.Messages.Admitted;
 import tagflow.spark.Messages.Missing;
 import tagflow.spark.Messages.Page;
 import tagflow.spark.Messages.ReadLedger;
@@ -95,7 +97,7 @@ final class Shuffles extends ConcurrentHashMap<Object, ShuffleStatus> {
   /** Spark takes nothing from the tasks of a {@code stage} that is null. */
   Serializable admit(Admit request, Stage stage) {
     if (stage == null || !(get(request.shuffle()) instanceof Outputs input)) {
-      return true;
+      return new Admitted(Set.of());
     }
     History history = input.history;
     if (input.lacksMapThatMayChange() && !history.readers.hasAdmittedAny()) {
