@@ -34,7 +34,7 @@ final class Pickles {
 
     Op[] takes;
 
-    /** A text, bytes or a tuple. Whether equal ones are one object can follow the order of rows. */
+    /** Such as a text or a tuple. Whether equal ones are one object can follow the order of rows. */
     boolean isImmutable;
 
     /** The next and the last opcode that ran while this value was on top, such as to fill it. */
@@ -131,8 +131,9 @@ final class Pickles {
     op.digest = Digest.of(in.array(), start, in.position() - start, count);
     op.isImmutable =
         switch (code) {
-          case 'C', 'B', 'X', 0x8c, 0x8d, 0x8e, 't', 0x85, 0x86, 0x87 -> true;
-          default -> false;
+          // A list, a dictionary, a set, a bytearray, or what a call gives.
+          case ']', '}', 0x8f, 0x96, 'R', 0x81, 0x92 -> false;
+          default -> true;
         };
     op.takes = count == 0 ? NONE : new Op[count];
     while (count > 0) {
