@@ -65,6 +65,9 @@ It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was
 
 A second model read two later changes: the fifth's replacement, and the [excuse for a draining stand-in](random-failures.md#chance-failures-before-080). It narrowed both, and that is applied.
 
+A third read the relay in [`drain_returns_after_taking_another_batch`](random-failures.md#a-drain-that-ended-before-its-batch). It is as strict: the batch still comes after the count of 0 and before the command's last word, now in every run.
+Both forms passed on any refusal, and on a command that failed. The script now wants the command to succeed, and the refusal to be `draining`. Ten runs of ten pass.
+
 ## Not checked
 
 - Later changes: `..._stays_until_it_is_copied` in `walk/versions.rs`, and the scripts on slow proofs, which dropped their finders' limits of 3 and 8 s.

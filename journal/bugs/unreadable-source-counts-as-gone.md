@@ -13,6 +13,6 @@ The holder tells the steward why it cannot vouch, so the status and the drain na
 
 **Cost.** A drain waits for an operator if a flow's only copy is lost and its source can never be read.
 
-**What it misses.** An unmounted disk leaves paths that do not exist, and nothing records which device a source was on. Those count as gone.
+**What it misses.** An unmounted disk leaves paths that do not exist, which is [fixed since](unmounted-source-counts-as-gone.md).
 
 **Tests.** `sender_leaves_while_its_source_is_unreadable` and `sender_leaves_while_a_paused_host_could_prove_its_source`.

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use crate::manifest::Source;
-use crate::request::{RequestId, Response};
+use crate::request::{Error, RequestId, Response};
 pub use crate::transport::{
     Burst, Cargo, ENVELOPE_BYTES, FlowCopy, Fresh, Piece, SourceRef, StoredFlow,
 };
@@ -163,6 +163,8 @@ pub struct FileState {
     /// The number of a watch that has seen no writer, if it has none now either.
     pub watch: Option<i32>,
     pub assurance: Assurance,
+    /// Why it may not be the file that an earlier opening found, though that one is whole.
+    pub doubt: Option<Box<Error>>,
 }
 
 impl FileState {

@@ -55,7 +55,8 @@ with Site(3) as c:
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(c.command, 5, "drain", "--move", "--wait")
         assert asks_for_votes.wait(60)
-        added = c.call(0, "PUT", url + "/batches/1", {"flows": flows[1:]})[0]
+        added = c.call(0, "PUT", url + "/batches/1", {"flows": flows[1:]})
+        added = added[1].get("code", added[0])
         assert not drain.done()
         has_added.set()
     said, unmoved = drain.result(), c.info(4)["unmoved_coflows"]
@@ -65,6 +66,6 @@ with Site(3) as c:
     got = c.call(0, "GET", url + "/flows/1/0?anywhere=true")[1]
     got = "ok" if got == data else got["code"]
 finish(
-    added != 200 or got == "ok",
+    said is not None and (added == "draining" or (added, got) == (200, "ok")),
     f"the batch gave {added}; {said!r} with {unmoved} unmoved; the verdict is {verdict}, and a read gives {got}",
 )

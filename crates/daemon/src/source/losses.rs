@@ -71,22 +71,25 @@ impl Inquest<'_> {
                     // The sentinel dates a failure by the sync that hears of it, so let that be now.
                     if matches!(fault, Fault::Unusable(_)) {
                         let now = clock::now();
-                        let _ = sentinel::ask(pinned, now as i64, now, pace).await;
+                        let _ = sentinel::ask(pinned, now as i64, now, false, pace).await;
                     }
                     return Err(fault);
                 }
             };
             let ((watched_since, visit), path) = (watch, Path::new(&*pinned.path));
-            let moved_at = match absent_at {
-                // A miss dates no file that has come with a mount since.
-                Some(at) => mounts::changed_at(path, at),
-                None => mounts::unmounted_at(path, watched_since as i64 - SECOND as i64),
-            };
-            // That must precede the call, and not only the end of its first second.
-            let until = watched_since.max(moved_at.map_or(0, |at| at + SECOND)) as i64;
+            // A miss dates no file that has come with a mount since.
+            let since = absent_at.unwrap_or(watched_since as i64 - SECOND as i64);
+            // A change must precede the call, and not only the end of its first second.
+            let after =
+                |at: Option<Nanos>| watched_since.max(at.map_or(0, |at| at + SECOND)) as i64;
+            let until = after(mounts::changed_at(path, since));
             match deadline {
                 None => doubted_until = doubted_until.max(Some(until)),
-                Some(deadline) if until > deadline => late.push((pinned, deadline, watched_since)),
+                Some(deadline) if until > deadline => {
+                    let is_prompt =
+                        absent_at.is_none() && after(mounts::unmounted_at(path, since)) <= deadline;
+                    late.push((pinned, deadline, watched_since, is_prompt))
+                }
                 Some(_) => {}
             }
             drop(visit);
@@ -96,9 +99,9 @@ impl Inquest<'_> {
             // So that one sync serves all of the coflow's sources.
             give_way(false).await;
         }
-        for (pinned, deadline, watched_since) in late {
-            let answer = sentinel::ask(pinned, deadline, watched_since, pace).await?;
-            check_answer(pinned, answer)?;
+        for (pinned, deadline, watched_since, is_prompt) in late {
+            let answer = sentinel::ask(pinned, deadline, watched_since, is_prompt, pace).await?;
+            check_answer(pinned, answer, is_prompt)?;
             pace.pause_if_due().await;
         }
         Ok(doubted_until)
@@ -118,7 +121,9 @@ impl Inquest<'_> {
             Ok(None) => {}
             Ok(Some(from)) => {
                 drop(visit);
-                if let Ok(Finding::Failed) = sentinel::ask(pinned, from as i64, now, pace).await? {
+                if let Ok(Finding::Failed) =
+                    sentinel::ask(pinned, from as i64, now, false, pace).await?
+                {
                     let cause = "it has holes, and a write to its disk has failed; write it again";
                     return Ok(Err(pinned.unwritten(io::Error::other(cause))));
                 }
@@ -168,7 +173,11 @@ impl Inquest<'_> {
     }
 }
 
-fn check_answer(pinned: &Pinned, answer: io::Result<Finding>) -> Result<(), Fault> {
+fn check_answer(
+    pinned: &Pinned,
+    answer: io::Result<Finding>,
+    is_prompt: bool,
+) -> Result<(), Fault> {
     let finding = match answer {
         Ok(finding) => finding,
         Err(error) => match io_fault(&pinned.path, error) {
@@ -178,6 +187,11 @@ fn check_answer(pinned: &Pinned, answer: io::Result<Finding>) -> Result<(), Faul
     };
     let (code, cause) = match finding {
         Finding::Sound => return Ok(()),
+        _ if is_prompt => {
+            let cause = "may not be the file of its call: a mount on its path is not known to have come before that, \
+                         or to cover nothing; submit a new coflow, or declare `final` or its `crc32c`";
+            return Err(unusable(Code::SourceChanged, &pinned.path, cause));
+        }
         Finding::Moved => (
             Code::SourceChanged,
             "its path is not known to have stayed on one mount since, as after a power cut",

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::retry_on_intr;
 use tagflow_protocol::Nanos;
 use tagflow_store::mountinfo::{self, Mount};
@@ -19,6 +22,7 @@ const MOST_POINTS: usize = 4_096;
 
 /// The daemon's own, which covers the openings that need no sentinel.
 static OWN: OnceLock<Mutex<Log>> = OnceLock::new();
+static OWN_CHANGES: AtomicU64 = AtomicU64::new(0);
 
 /// Tells once of each change of the mounts.
 pub(super) struct Changes(File);
@@ -100,6 +104,27 @@ impl Log {
         }
     }
 
+    pub fn mount(&self, id: i32) -> Option<Mount> {
+        self.table.iter().find(|it| it.id == id).cloned()
+    }
+
+    /// Each name of this [way], with the points of the mounts above it from the first that may have come since then.
+    pub fn arrivals(&self, way: &[PathBuf], since: i64) -> Vec<(PathBuf, Vec<PathBuf>)> {
+        let arrivals = |name: &PathBuf| {
+            let above = self
+                .table
+                .iter()
+                .filter(|it| name.starts_with(&it.point) && it.point.parent().is_some());
+            let mut points = Vec::from_iter(above.map(|it| it.point.clone()));
+            points.sort();
+            let is_old =
+                |it: &&PathBuf| self.steady_since(std::slice::from_ref(it)) as i64 <= since;
+            points.drain(..points.iter().take_while(is_old).count());
+            (name.clone(), points)
+        };
+        way.iter().map(arrivals).collect()
+    }
+
     fn along<'a>(&'a self, way: &'a [PathBuf]) -> impl Iterator<Item = Change> + 'a {
         let points = way.iter().flat_map(|it| it.ancestors());
         points.filter_map(|point| self.points.get(point).copied())
@@ -144,8 +169,24 @@ pub fn follow_mounts() -> io::Result<()> {
 
 fn own<T>(look: impl FnOnce(&Log) -> T) -> Option<T> {
     let mut log = OWN.get()?.lock().unwrap();
-    log.refresh();
+    OWN_CHANGES.fetch_add(log.refresh().into(), Relaxed);
     Some(look(&log))
+}
+
+/// How often the daemon has seen its mounts change. It asks nothing, so it may be an instant behind.
+pub(super) fn changes() -> u64 {
+    OWN_CHANGES.load(Relaxed)
+}
+
+pub(super) fn mount(id: i32) -> Option<Mount> {
+    own(|log| log.mount(id))?
+}
+
+/// `None` before Linux 5.8, whose `syncfs` reports no failed writeback either.
+pub(super) fn mount_id(file: impl AsFd) -> Option<i32> {
+    let at_hand = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let found = statx(file, "", at_hand, StatxFlags::MNT_ID).ok()?;
+    (found.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(found.stx_mnt_id as i32)
 }
 
 /// Whether nothing has been mounted or unmounted since the daemon began.

@@ -5,16 +5,16 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSliceMut};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use rustix::fs::{SeekFrom, makedev, seek};
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::SECOND;
 use tagflow_protocol::io::{Assurance, FileState};
-use tagflow_protocol::request::Code;
+use tagflow_protocol::request::{Code, Error};
 
 use super::quiet::{Guard, Unrest, changed_ns, is_old, lacks_writer};
 use super::roots::{Roots, io_fault};
@@ -74,6 +74,8 @@ pub(super) struct Pinned {
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
+    /// For [`FileState::doubt`].
+    pub doubt: OnceLock<Box<Error>>,
 }
 
 impl Pinned {
@@ -128,6 +130,7 @@ impl Pinned {
             writeback,
             shows_writers,
             cold: AtomicBool::new(false),
+            doubt: OnceLock::new(),
         };
         Ok((file, Arc::new(pinned)))
     }
@@ -236,6 +239,7 @@ impl Pinned {
             state: hasher.hash_one((self.identity, self.length, self.changed_ns)),
             length: self.length,
             watch: watch.map(|watch| watch.id),
+            doubt: self.doubt.get().cloned(),
             assurance: match watch {
                 _ if self.is_on_local_disk && self.was_old && lacked_writer => Assurance::Settled,
                 Some(watch) => Assurance::Watched {

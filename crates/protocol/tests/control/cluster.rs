@@ -679,6 +679,7 @@ impl Cluster {
             lengths: vec![self.flow_bytes; parts as usize],
             opening: self.now,
             files: vec![io::FileState {
+                doubt: None,
                 path: io::FileState::key(path),
                 state: version,
                 watch: None,

@@ -3,23 +3,23 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::thread;
 
 use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, major, minor, open, statx, syncfs,
+    FileType, Mode, OFlags, ResolveFlags, fstat, major, minor, open, openat2, syncfs,
 };
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::thread::{CapabilitySet, capabilities};
 use tagflow_protocol::{Nanos, SECOND};
 use tagflow_store::mountinfo::Mount;
 
 use super::{Finding, Question};
 use crate::clock;
-use crate::source::mounts::{self, Log};
+use crate::source::mounts::{self, Log, mount_id};
 
 /// Those that are known to report each failed writeback to `syncfs`.
 const KINDS: [&str; 5] = ["ext2", "ext3", "ext4", "xfs", "btrfs"];
@@ -83,10 +83,6 @@ impl Disks {
         }
     }
 
-    fn mount(&self, id: Option<i32>) -> Option<Mount> {
-        self.log.table.iter().find(|it| Some(it.id) == id).cloned()
-    }
-
     fn repost(&mut self) {
         let table = &self.log.table;
         let has_root = |mount: &Mount, root: &PathBuf| {
@@ -137,7 +133,12 @@ pub(super) fn vouch(disks: &Mutex<Disks>, question: &Question) -> Finding {
         return Finding::Moved;
     };
     let (mut way, mut id) = (mounts::way(&question.path), mount_id(&found));
-    let mount = disks.lock().unwrap().mount(id);
+    let excused_until = clock::from_machine(question.excused_until);
+    if question.is_prompt {
+        drop(found);
+        return vouch_for_arrivals(disks, &way, excused_until - SECOND as i64);
+    }
+    let mount = id.and_then(|id| disks.lock().unwrap().log.mount(id));
     if let Some(name) = mount
         .zip(way.last())
         .and_then(|(mount, end)| upper_name(&mount, end))
@@ -151,7 +152,6 @@ pub(super) fn vouch(disks: &Mutex<Disks>, question: &Question) -> Finding {
     drop(found);
     let mut disks = disks.lock().unwrap();
     disks.refresh();
-    let excused_until = clock::from_machine(question.excused_until);
     // A call's first second excuses no new mount, since a power cut can follow a call at once.
     if (disks.log.steady_since(&way) + SECOND) as i64 > excused_until {
         return Finding::Moved;
@@ -162,6 +162,24 @@ pub(super) fn vouch(disks: &Mutex<Disks>, question: &Question) -> Finding {
         _ if question.is_in_memory => Finding::Sound,
         Some(post) => post.vouch(excused_until, clock::from_machine(question.watched_since)),
         None => Finding::Unwatched,
+    }
+}
+
+/// A mount may come just before a call, and nobody knows which was first. That is no matter if it covers nothing.
+fn vouch_for_arrivals(disks: &Mutex<Disks>, way: &[PathBuf], called_at: i64) -> Finding {
+    let mut disks = disks.lock().unwrap();
+    disks.refresh();
+    let arrivals = disks.log.arrivals(way, called_at);
+    drop(disks);
+    let is_harmless = |(name, points): &(PathBuf, Vec<PathBuf>)| match &points[..] {
+        [] => true,
+        [point] => hides_nothing(point, name),
+        // One may cover another, which no copy shows.
+        _ => false,
+    };
+    match arrivals.iter().all(is_harmless) {
+        true => Finding::Sound,
+        false => Finding::Moved,
     }
 }
 
@@ -227,11 +245,27 @@ impl Post {
     }
 }
 
-/// `None` before Linux 5.8, whose `syncfs` reports no failed writeback either.
-fn mount_id(file: impl AsFd) -> Option<i32> {
-    let at_hand = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let found = statx(file, "", at_hand, StatxFlags::MNT_ID).ok()?;
-    (found.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(found.stx_mnt_id as i32)
+/// Whether the mount at `point` is known to cover no other file of this name. A copy of its parent shows what is beneath.
+fn hides_nothing(point: &Path, name: &Path) -> bool {
+    let look = || {
+        let parent = point.parent().filter(|_| *MAY_COPY)?;
+        let beneath = copy_of(&open(parent, LOCATION, Mode::empty()).ok()?)?;
+        let (rest, flags) = (name.strip_prefix(parent).ok()?, LOCATION | OFlags::NOFOLLOW);
+        match openat2(
+            beneath,
+            rest,
+            flags,
+            Mode::empty(),
+            ResolveFlags::NO_SYMLINKS,
+        ) {
+            Ok(hidden) => {
+                let (hidden, shown) = (fstat(hidden).ok()?, name.symlink_metadata().ok()?);
+                Some((hidden.st_dev, hidden.st_ino) == (shown.dev(), shown.ino()))
+            }
+            Err(errno) => Some(errno == Errno::NOENT),
+        }
+    };
+    look() == Some(true)
 }
 
 /// It needs `CAP_SYS_ADMIN`.

@@ -163,6 +163,7 @@ pub(in crate::source) async fn ask(
     file: &Pinned,
     excused_until: i64,
     watched_since: Nanos,
+    is_prompt: bool,
     pace: &Pace,
 ) -> Result<io::Result<Finding>, Fault> {
     let mut asked = None;
@@ -171,7 +172,7 @@ pub(in crate::source) async fn ask(
         if asked.is_none()
             && let Ok(turn) = Visit::about(file.device())
         {
-            match put_question(file, excused_until, watched_since) {
+            match put_question(file, excused_until, watched_since, is_prompt) {
                 Ok(stream) => (asked, wait) = (Some((stream, turn)), FIRST_WAIT),
                 Err(error) => return Ok(Err(error)),
             }
@@ -195,13 +196,19 @@ fn sectors_written(device: u64) -> Option<u64> {
     counts.split_whitespace().nth(6)?.parse().ok()
 }
 
-fn put_question(file: &Pinned, excused_until: i64, watched_since: Nanos) -> io::Result<UnixStream> {
+fn put_question(
+    file: &Pinned,
+    excused_until: i64,
+    watched_since: Nanos,
+    is_prompt: bool,
+) -> io::Result<UnixStream> {
     let address = LINK.lock().unwrap().sentinel.clone().map(|it| it.0);
     let stream = connect(&address.ok_or(io::ErrorKind::NotConnected)?)?;
     let question = Question {
         path: (&*file.path).into(),
         file: (file.identity.0, file.identity.1),
         is_in_memory: !file.is_at_risk(),
+        is_prompt,
         excused_until: clock::to_machine(excused_until),
         watched_since: clock::to_machine(watched_since as i64),
     };

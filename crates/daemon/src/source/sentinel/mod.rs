@@ -62,6 +62,9 @@ struct Question {
     file: (u64, u64),
     /// It has no writeback, so only its path is in question.
     is_in_memory: bool,
+    /// It was opened in time and nothing was unmounted, so only new mounts on its path are in question.
+    #[serde(default)]
+    is_prompt: bool,
     /// The end of the call's first second, and the time since which the file's own descriptor has heard no failure.
     excused_until: i64,
     watched_since: i64,

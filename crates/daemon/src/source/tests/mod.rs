@@ -105,6 +105,7 @@ impl Disk {
     fn wanted(&self, token: u64, source: Source, parts: u32, late: bool) -> Wanted {
         let roots = self.roots.clone();
         Wanted {
+            admitted: 0,
             is_sheaf: false,
             on_absent: Box::new(|| ()),
             history: None,

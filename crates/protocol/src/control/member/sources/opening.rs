@@ -152,6 +152,11 @@ impl Sources {
             result = source
                 .check_vouched_for(info, self.has_gone_back)
                 .and(result);
+        } else if let Ok(info) = result.as_ref()
+            && let Some(doubt) = info.files.iter().find_map(|it| it.doubt.as_deref())
+            && source.sum_of(info) != source.recorded
+        {
+            result = Err(doubt.clone());
         }
         let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
         let files = files.ok().filter(|_| phase == Phase::Undecided);
