@@ -10,4 +10,4 @@
 
 **Test.** `paused_heir_splits_survivors.py`.
 
-**Left.** Survivors that are away in turns still each take the root: `mended_split_leaves_coflows_unavailable.py`.
+**Left.** Survivors that are away in turns still each took the root, which is [fixed since](survivors-take-root-in-turns.md).

@@ -12,4 +12,6 @@
 
 **Test.** `a_client_beside_a_right_clock_gets_no_id_admitted_twice_by_slow_keepers`.
 
-**Left.** The host that is called may have gone back too. Then no machine that takes part [can tell the case from a sound one](../lost-quorums.md#clocks-that-are-slow-at-the-loss). A client on that machine has gone back with it, so the repeat has to come from another machine, or from a client that keeps its IDs elsewhere.
+**A second fix.** With the called host gone back too, the ID was admitted as soon as it was within a day of the clocks. The manual says that no own ID is admitted for a day, and that day is now counted in running time alone. With right clocks this refuses only IDs that are dated ahead. The test is `for_a_day_after_a_loss_no_clock_lets_a_forgotten_id_in`.
+
+**Left.** The repeat may come over a day after the loss, with all those clocks still slow. Then no machine that takes part [can tell the case from a sound one](../lost-quorums.md#clocks-that-are-slow-at-the-loss). A client on that machine has gone back with it, so the repeat has to come from another machine, or from a client that keeps its IDs elsewhere.

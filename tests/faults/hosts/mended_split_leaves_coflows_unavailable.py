@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
-"""Survivors that are paused in turns each take a destroyed root. The remedy that the warning names leaves coflows unavailable.
+"""Survivors that are paused in turns must not each take a destroyed root, since no remedy mends that.
 
-The refused host is stopped, loses its journal files and starts. The cluster then never settles, and gives no warning.
-Expected: old coflows answer within 45 s. With --control there is no pause and no split, and the journal is deleted too.
+The first then loses its journal files, as the warning of a split would have it. Old coflows must answer within 45 s.
+With --control there is no pause, and the journal is deleted too.
 """
 
 import glob
@@ -45,8 +44,9 @@ with Site(9) as c:
             c.wake(host)
         declare(awake[0])
     c.wake(a)
+    # A command that has failed is repeated.
+    is_one = until(lambda: declare(b)[0] == 0, 60) and c.settled(seconds=90)
     with ThreadPoolExecutor(40) as pool:
-        c.settled(seconds=5)
         c.stop(a)
         for path in glob.glob(c.home(a) + "/data/segment-journal-*"):
             os.unlink(path)
@@ -60,6 +60,6 @@ with Site(9) as c:
         left = stuck()
     warnings = [c.info(it)["warnings"] for it in c.daemons]
 finish(
-    is_whole and not left,
-    f"settled: {is_whole}; warnings {warnings}; {len(left)} of 20 unavailable: {Counter(left).most_common(2)}",
+    is_one and is_whole and not left,
+    f"settled: {is_one}, then {is_whole}; warnings {warnings}; {len(left)} of 20 unavailable: {Counter(left).most_common(2)}",
 )

@@ -7,7 +7,7 @@ use tagflow_protocol::request::{Call, Code, Verdict};
 
 use crate::cluster::*;
 use crate::membership::change_list;
-use crate::moves::{admit, ask};
+use crate::moves::ask;
 use crate::proof::{TOMBSTONES, bury, complete, drop_tombstones, forgetful};
 
 #[test]
@@ -133,20 +133,12 @@ fn a_cold_start_costs_the_seeds_bytes_in_proportion_to_the_hosts() {
     assert!(many < 6 * few, "a known issue: {few} and {many} bytes");
 }
 
-/// Backups of all three, on machines whose clocks have gone back with them.
+/// The repeat comes over a day after the loss.
 #[test]
 #[should_panic(expected = "a known issue")]
 fn keepers_whose_clocks_stay_as_far_back_as_their_disks_admit_no_id_twice() {
-    let mut cluster = Cluster::new(3);
-    let backups = cluster.disks.clone();
-    cluster.sleep(30 * 3_600 * SECOND);
-    let id = admit(&mut cluster, 0)[0];
-    (0..3).for_each(|host| cluster.kill(host));
-    (cluster.disks, cluster.copies) = (backups, vec![0, 1, 2]);
-    cluster.clock_jumps = (0..3).map(|it| (it, -30 * 3_600 * SECOND as i64)).collect();
-    (0..3).for_each(|host| cluster.boot(host));
-    crate::lost_quorums::accept(&mut cluster, 0);
-    cluster.sleep(7 * 3_600 * SECOND);
+    let (mut cluster, id) = crate::lost_records::thirty_hours_back();
+    cluster.sleep(25 * 3_600 * SECOND);
     let answer = ask(&mut cluster, 0, &[id], open()).remove(0);
     assert!(answer.is_err(), "a known issue");
 }

@@ -884,6 +884,99 @@ fn a_client_beside_a_right_clock_gets_no_id_admitted_twice_by_slow_keepers() {
     assert_eq!(ask(&mut cluster, 3, &[own], open()), [Ok(None)]);
 }
 
+/// Backups of all three, on machines whose clocks have gone back with them. Also gives an ID that they have forgotten.
+pub fn thirty_hours_back() -> (Cluster, CoflowId) {
+    let mut cluster = Cluster::new(3);
+    let backups = cluster.disks.clone();
+    cluster.sleep(30 * 3_600 * SECOND);
+    let id = admit(&mut cluster, 0)[0];
+    (0..3).for_each(|host| cluster.kill(host));
+    (cluster.disks, cluster.copies) = (backups, vec![0, 1, 2]);
+    cluster.clock_jumps = (0..3).map(|it| (it, -30 * 3_600 * SECOND as i64)).collect();
+    (0..3).for_each(|host| cluster.boot(host));
+    accept(&mut cluster, 0);
+    (cluster, id)
+}
+
+#[test]
+fn for_a_day_after_a_loss_no_clock_lets_a_forgotten_id_in() {
+    let (mut cluster, id) = thirty_hours_back();
+    for hours in [7, 16] {
+        cluster.sleep(hours * 3_600 * SECOND);
+        assert_eq!(ask(&mut cluster, 0, &[id], open()), [CONFLICT], "{hours}");
+        let draft = dated(&mut cluster, -30 * HOUR_MS);
+        let issued = issue_as(&mut cluster, 0, draft);
+        assert_eq!(ask(&mut cluster, 0, &[issued], open()), [Ok(None)]);
+    }
+}
+
+/// Nine hosts, of which the root's voters have died. Gives those, and the others, whose restores are accepted.
+fn without_the_roots_voters() -> (Cluster, Vec<HostId>, [HostId; 3]) {
+    let mut cluster = Cluster::with_groups(9, Groups::few(2));
+    cluster.sleep(SECOND);
+    let root = cluster.hosts[&0].chain().voters(GroupId::ROOT);
+    let dead = root.unwrap().hosts.clone();
+    dead.iter().for_each(|&it| cluster.kill(it));
+    let live = Vec::from_iter(cluster.hosts.keys().copied());
+    live.iter().for_each(|&host| accept(&mut cluster, host));
+    (cluster, dead, live.try_into().unwrap())
+}
+
+/// One survivor is cut off before it is told, or at some moment after that. Another is told meanwhile.
+#[test]
+fn survivors_that_are_away_in_turns_get_one_root() {
+    let moments = || {
+        [None]
+            .into_iter()
+            .chain((0..8).map(|it| Some(it * HOP / 2)))
+    };
+    for (first, moment) in (0..3).flat_map(|first| moments().map(move |it| (first, it))) {
+        let (mut cluster, dead, mut live) = without_the_roots_voters();
+        live.rotate_left(first);
+        isolate(&mut cluster, &[live[if moment.is_some() { 2 } else { 0 }]]);
+        cluster.sleep(10 * SECOND);
+        for &host in &dead {
+            let call = Call::Propose(Proposal::Change(Change::Destroyed(host)));
+            cluster.start(live[0], CoflowId([0; 16]), call);
+        }
+        cluster.sleep(moment.unwrap_or(0));
+        cluster.network.cuts.clear();
+        isolate(&mut cluster, &live[..1]);
+        cluster.sleep(10 * SECOND);
+        declare(&mut cluster, live[2], &dead);
+        cluster.sleep(30 * SECOND);
+        let tip = |cluster: &Cluster, host| cluster.hosts[&host].chain().tip();
+        let [one, other] = [0, 2].map(|it| tip(&cluster, live[it]));
+        assert!(
+            one.epoch.min(other.epoch) == 1,
+            "two roots: {first} {moment:?}"
+        );
+        cluster.network.cuts.clear();
+        // One whose neighbours are dead asks stable hosts at random.
+        cluster.sleep(240 * SECOND);
+        let tips = live.map(|it| tip(&cluster, it));
+        assert!(
+            tips.iter().all(|it| *it == tips[0] && it.epoch > 1),
+            "{first} {moment:?} {tips:?}"
+        );
+    }
+}
+
+#[test]
+fn a_lone_survivor_names_the_hosts_that_it_waits_for_and_goes_on_once_they_are_declared() {
+    let (mut cluster, mut dead, [last, one, other]) = without_the_roots_voters();
+    [one, other].into_iter().for_each(|it| cluster.kill(it));
+    assert!(!declare(&mut cluster, last, &dead));
+    let call = Call::Propose(Proposal::Change(Change::Destroyed(dead[0])));
+    let refusal = cluster.refusal(last, CoflowId([0; 16]), call);
+    assert!(
+        refusal.message.contains(&format!("{:?}", [one, other])),
+        "{refusal}"
+    );
+    dead.extend([one, other]);
+    assert!(declare(&mut cluster, last, &dead));
+}
+
 /// The declarations come at once, or up to a few round trips apart. One survivor may be down.
 #[test]
 fn survivors_that_all_declare_the_roots_voters_destroyed_get_one_root() {

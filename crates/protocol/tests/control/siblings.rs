@@ -1,6 +1,6 @@
 //! A source's sum proves a flow whichever of the copies and sources have the right terms.
 
-use tagflow_protocol::request::{Call, Code};
+use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::*;
 
 use crate::cluster::*;
@@ -72,4 +72,37 @@ fn nor_does_it_speak_for_a_holder_that_is_silent() {
         cluster.sleep(5 * SECOND);
         assert_eq!(read(&mut cluster, id, 0), Ok(0), "{versions:?}");
     }
+}
+
+/// Half of an open coflow's lot has been moved when its receiver is destroyed. The sender had restarted.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn the_copy_of_an_unfinished_move_is_served_though_its_siblings_are_lost() {
+    let mut cluster = Cluster::new(16);
+    let (id, number, batch) = (cluster.id(), 0, shuffle(&[1, 3], &[2, 4]));
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number, batch });
+    cluster.sleep(SECOND);
+    cluster.boot(1);
+    cluster.on(2, |it, now| {
+        it.set_draining(true);
+        it.set_moving(now, true);
+    });
+    cluster.sleep(20 * SECOND);
+    let has_copy = |it: &(&HostId, &Disk)| ![2, 4].contains(it.0) && !it.1.flows.is_empty();
+    let heir = *cluster.disks.iter().find(has_copy).unwrap().0;
+    let mut halfway = cluster.disks[&heir].clone();
+    halfway.flows.pop_last();
+    cluster.ok(0, id, Call::Seal);
+    cluster.ok(0, id, Call::Wait);
+    cluster.kill(heir);
+    cluster.disks.insert(heir, halfway);
+    set_sources(&mut cluster, [None, None]);
+    [2, 4].into_iter().for_each(|it| cluster.replace(it));
+    cluster.boot(heir);
+    cluster.sleep(10 * SECOND);
+    let answer = cluster.call(heir, id, locate(0, 0));
+    let is_unproved = matches!(&answer, Response::Error(it) if it.message.contains("rescue"));
+    assert!(!is_unproved, "a known issue");
+    assert!(matches!(answer, Response::Located(_)), "{answer:?}");
 }

@@ -51,9 +51,11 @@ impl LossDate {
     }
 }
 
-/// Whether the ID could have been admitted before a loss of this age, by this host's clock.
+/// Whether the ID could have been admitted before a loss of this age, by this host's clock. That may be slow too, and for
+/// the first day it would clear only IDs that are dated ahead of it. So it then clears none.
 pub fn may_predate_loss(cx: &Context, id: CoflowId, age_ms: u64) -> bool {
-    id.created_ms() <= cx.wall_ms().saturating_sub(age_ms) + MAX_ID_LEAD_MS
+    age_ms < MAX_ID_LEAD_MS
+        || id.created_ms() <= cx.wall_ms().saturating_sub(age_ms) + MAX_ID_LEAD_MS
 }
 
 /// A date's age, as a keeper stores it.

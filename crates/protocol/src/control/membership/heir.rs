@@ -1,7 +1,8 @@
 //! Who takes the root once an operator has declared all of its voters destroyed.
 //!
-//! That may be said at several hosts at once. So **a host takes the root only when every other stable host has said,
-//! in this round of its claim, that it has no claim, or is silent.** Of two that claim, the higher number gives way.
+//! That may be said at several hosts, at once or in turns. So **a host takes the root only when the other stable hosts
+//! have said, in this round of its claim, that they have no claim. A minority may be silent, unless one of them is known
+//! to have claimed.** Of two that claim, the higher number gives way.
 //! A round is too short for another host to find this one silent, and take the root meanwhile.
 
 use std::collections::BTreeSet;
@@ -17,6 +18,8 @@ use crate::{HostId, Nanos};
 pub struct Heir {
     /// The hosts that were declared destroyed here, under an acceptance that the root has yet to record.
     given_up: BTreeSet<HostId>,
+    /// The hosts whose claims it has heard of. Any may have taken the root.
+    rivals: BTreeSet<HostId>,
     claim: Option<OwnClaim>,
 }
 
@@ -60,11 +63,14 @@ impl Heir {
             );
         }
         if self.claim.is_none() {
-            cx.send(from, NoClaim(number).into());
+            self.rivals.insert(from);
+            let rivals = Vec::from_iter(self.rivals.iter().copied());
+            cx.send(from, NoClaim(number, rivals).into());
         }
     }
 
-    pub fn on_no_claim(&mut self, from: HostId, number: u64) {
+    pub fn on_no_claim(&mut self, from: HostId, number: u64, rivals: Vec<HostId>) {
+        self.rivals.extend(rivals);
         if let Some(claim) = self.claim.as_mut().filter(|it| it.number == number) {
             claim.awaited.remove(&from);
         }
@@ -72,6 +78,7 @@ impl Heir {
 
     /// Does what is due, and returns when to call it again.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Nanos> {
+        cx.note_heirs_wait(Vec::new());
         let (mut claim, own) = (self.claim.take()?, cx.host());
         let is_new = claim.ask_at <= cx.now();
         if is_new {
@@ -83,15 +90,25 @@ impl Heir {
             };
         }
         let root = self.vacant_root(cx)?;
-        let is_awaited = |it: &HostId| !self.given_up.contains(it) && !cx.link().is_suspect(*it);
-        let awaited = Vec::from_iter(claim.awaited.iter().copied().filter(is_awaited));
-        if awaited.is_empty() {
+        let is_left = |it: &&HostId| !self.given_up.contains(it);
+        let awaited = Vec::from_iter(claim.awaited.iter().filter(is_left).copied());
+        let is_minority = 2 * awaited.len() < cx.chain().stable().iter().filter(is_left).count();
+        let is_away = |it: &HostId| cx.link().is_suspect(*it);
+        if is_minority
+            && awaited
+                .iter()
+                .all(|it| is_away(it) && !self.rivals.contains(it))
+        {
             let successor = cx.chain().refilled(root, own).into();
             cx.send(own, Message::Generation(GroupId::ROOT, successor));
             return None;
-        } else if is_new {
-            cx.send_each(awaited, Claim(claim.number).into());
         }
+        let (away, others): (Vec<_>, Vec<_>) = awaited.into_iter().partition(is_away);
+        if is_new {
+            away.iter().for_each(|&it| cx.probe(it));
+            cx.send_each(others, Claim(claim.number).into());
+        }
+        cx.note_heirs_wait(away);
         Some(self.claim.insert(claim).ask_at)
     }
 }

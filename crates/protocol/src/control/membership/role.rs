@@ -396,7 +396,7 @@ impl Membership {
             }
             Message::Propose(proposals) => self.steward.take(cx, from, proposals),
             Message::Claim(number) => self.heir.on_claim(cx, from, number),
-            Message::NoClaim(number) => self.heir.on_no_claim(from, number),
+            Message::NoClaim(number, others) => self.heir.on_no_claim(from, number, others),
             Message::GaveUp => self.proposals.send_again(),
             Message::Decided(tip, answers) => {
                 self.pull.hear(cx, from, tip);
