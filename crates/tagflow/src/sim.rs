@@ -104,6 +104,15 @@ struct MixArgs {
         requires = "late_host_every"
     )]
     late_ms: u32,
+    /// Freeze each host for this share of its time, as a hypervisor or a CPU quota does
+    #[arg(long, value_name = "SHARE", value_parser = share, conflicts_with = "chaos")]
+    stolen: Option<f64>,
+    /// Each freeze lasts from 1 ms up to this
+    #[arg(long, value_name = "MS", default_value_t = 100, requires = "stolen", value_parser = value_parser!(u32).range(2..=60_000))]
+    stolen_ms: u32,
+    /// Delay each packet by a random time with this mean
+    #[arg(long, value_name = "US", default_value_t = 0)]
+    jitter_us: u32,
     /// Deal the stages in turn to so many tenants of equal weight
     #[arg(long, value_name = "N", conflicts_with = "chaos")]
     tenants: Option<NonZeroUsize>,
@@ -240,6 +249,9 @@ impl Args {
                 slow_hosts: (self.mix.slow_host_every).map(|every| (every, self.mix.slow_ratio)),
                 late_hosts: (self.mix.late_host_every)
                     .map(|every| (every, u64::from(self.mix.late_ms) * 1_000_000)),
+                stolen: (self.mix.stolen.filter(|&share| share > 0.0))
+                    .map(|share| (share, u64::from(self.mix.stolen_ms) * 1_000_000)),
+                jitter: u64::from(self.mix.jitter_us) * 1_000,
                 tenants: self.mix.tenants,
                 urgent_every: self.mix.urgent_every,
             },

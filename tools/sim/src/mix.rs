@@ -4,7 +4,7 @@ use std::num::{NonZeroU16, NonZeroUsize};
 
 use tagflow_measure::report::Conditions;
 use tagflow_protocol::request::Caller;
-use tagflow_protocol::{HostId, MILLISECOND, Nanos};
+use tagflow_protocol::{HostId, MICROSECOND, MILLISECOND, Nanos};
 
 /// By default all hosts have the workload's link, and all stages one tenant and one priority.
 #[derive(Clone, Copy, Debug, Default)]
@@ -13,10 +13,19 @@ pub struct Mix {
     pub slow_hosts: Option<(NonZeroU16, f64)>,
     /// The last host of every so many is short of cores, so all that it sends is late, by its own time up to this.
     pub late_hosts: Option<(NonZeroU16, Nanos)>,
+    /// Every host is frozen for this share of its time, in pauses of up to this long.
+    pub stolen: Option<(f64, Nanos)>,
+    /// The mean of a random delay on each packet. A host's packets keep their order.
+    pub jitter: Nanos,
     /// The stages are dealt in turn to so many tenants of equal weight.
     pub tenants: Option<NonZeroUsize>,
     /// One stage in so many has a higher priority.
     pub urgent_every: Option<NonZeroUsize>,
+}
+
+/// A time from 1 ms up to `most`, for a `luck` from 0 to 1. As many take 1 to 10 ms as 10 to 100.
+pub(crate) fn spread(luck: f64, most: Nanos) -> Nanos {
+    ((most as f64 / MILLISECOND as f64).powf(luck) * MILLISECOND as f64) as Nanos
 }
 
 impl Mix {
@@ -32,10 +41,8 @@ impl Mix {
         let late = self
             .late_hosts
             .filter(|(every, _)| (host + 1).is_multiple_of(every.get().into()));
-        // As many are late by 1 to 10 ms as by 10 to 100.
-        let power = fastrand::Rng::with_seed(host.into()).f64();
-        let ms = |most| (most as f64 / MILLISECOND as f64).powf(power);
-        late.map_or(0, |(_, most)| (ms(most) * MILLISECOND as f64) as Nanos)
+        let luck = fastrand::Rng::with_seed(host.into()).f64();
+        late.map_or(0, |(_, most)| spread(luck, most))
     }
 
     pub(crate) fn caller(&self, stage: usize) -> Caller {
@@ -55,6 +62,13 @@ impl Mix {
         if let Some((every, by)) = self.late_hosts {
             conditions.set("late_host_every", every.get());
             conditions.set("late_ms", by / MILLISECOND);
+        }
+        if let Some((share, longest)) = self.stolen {
+            conditions.set("stolen", share);
+            conditions.set("stolen_ms", longest / MILLISECOND);
+        }
+        if self.jitter > 0 {
+            conditions.set("jitter_us", self.jitter / MICROSECOND);
         }
         if let Some(tenants) = self.tenants {
             conditions.set("tenants", tenants.get());

@@ -111,6 +111,8 @@ impl Options {
             return Err("a chunk must be no smaller than a datagram");
         } else if self.queue_bytes.is_some() && self.grain != Grain::Datagrams {
             return Err("a queue's size can be set only for single datagrams");
+        } else if self.mix.stolen.is_some() && !self.outage.paused.is_empty() {
+            return Err("hosts cannot be paused while their time is stolen");
         } else if !(0.01..=100.0).contains(&self.mix.speed(0)) {
             return Err("the slow hosts' ratio must be between 0.01 and 100");
         }
@@ -167,6 +169,7 @@ impl Options {
             if node.is_founder {
                 world.boot(host);
             }
+            world.give_cores(host);
         }
         world
     }

@@ -5,6 +5,7 @@ mod disk;
 mod network;
 mod node;
 mod origin;
+mod steal;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -167,6 +168,9 @@ enum Action {
     Input(Input),
     Timer,
     Wake(u64),
+    /// For up to so long.
+    TakeCores(Nanos),
+    GiveCores,
 }
 
 impl Action {
@@ -339,6 +343,8 @@ impl<S: Scenario> Shard<S> {
                 Action::Cross(hop, packet) => world.cross(host, hop, packet),
                 Action::Input(input) => world.input(host, input),
                 Action::Timer => world.timer(host),
+                Action::TakeCores(longest) => world.take_cores(host, longest),
+                Action::GiveCores => world.give_cores(host),
                 Action::Wake(token) => self.scenario.notice(world, host, Notice::Wake(token)),
             }
         }

@@ -11,7 +11,7 @@ use tagflow_protocol::meter::{Meter, Spent};
 use tagflow_protocol::transport::{self, DataHeader, News};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos};
 
-use super::{Action, Bug, Origins, World};
+use super::{Action, Bug, Node, Origins, World};
 
 /// How long a host takes to hand a packet to itself.
 const LOOPBACK: Nanos = MICROSECOND;
@@ -106,6 +106,8 @@ pub struct Port {
     /// The rack's links to and from the core, on its first host.
     pub rack: Option<Box<[Link; 2]>>,
     is_gray: bool,
+    /// When its last packet reaches the next link, if there is jitter.
+    forwarded_at: Nanos,
     pub sent: Meter,
     pub received: Meter,
     /// The control plane's datagrams that it has sent.
@@ -127,6 +129,7 @@ impl Port {
             downlink: topology.link(Hop::Downlink(host)),
             rack: first.then(|| Box::new(rack_links())),
             is_gray: false,
+            forwarded_at: 0,
             sent: Meter::default(),
             received: Meter::default(),
             control_datagrams: 0,
@@ -295,8 +298,13 @@ impl World {
         if hops.0 != Hop::Uplink(host) {
             return self.schedule(host, at, keeper, Action::Cross(hops.1, packet));
         }
-        let at = at + self.setup.mix.lateness(host);
-        let rng = &mut self.nodes[self.setup.index_of(host)].rng;
+        let mut at = at + self.setup.mix.lateness(host);
+        let Node { rng, port, .. } = &mut self.nodes[self.setup.index_of(host)];
+        if self.setup.mix.jitter > 0 {
+            let jitter = -(1.0 - rng.f64()).ln() * self.setup.mix.jitter as f64;
+            at = port.forwarded_at.max(at + jitter as Nanos);
+            port.forwarded_at = at;
+        }
         // Sealing turns a flipped bit into a loss, so the size does not matter.
         let mut copies = self.faults.fate(rng, packet.from, packet.to, 0).arrivals();
         let Some(first) = copies.next() else {

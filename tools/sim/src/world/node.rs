@@ -345,12 +345,17 @@ impl World {
     }
 
     pub fn resume(&mut self, id: HostId) {
+        for input in self.unpause(id) {
+            self.input(id, input);
+        }
+    }
+
+    /// Returns what the host has missed.
+    pub(super) fn unpause(&mut self, id: HostId) -> Vec<Input> {
         let process = self.node_mut(id).process.as_mut();
         let backlog = process.and_then(|process| process.paused.take());
         self.arm(id);
-        for input in backlog.into_iter().flatten() {
-            self.input(id, input);
-        }
+        backlog.unwrap_or_default()
     }
 
     /// Makes an operator's call for a change of the chain.
@@ -374,7 +379,9 @@ impl World {
             return;
         };
         if let Some(backlog) = &mut process.paused {
-            if backlog.len() < SOCKET_PACKETS || !matches!(input, Input::Packet(_)) {
+            // Stolen time stops the network's threads too, and their buffers are large.
+            let has_room = backlog.len() < SOCKET_PACKETS || self.setup.mix.stolen.is_some();
+            if has_room || !matches!(input, Input::Packet(_)) {
                 backlog.push(input);
             }
             return;
