@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """Receivers that stutter do not hold up a stage that they are not in.
 
 Host 0 has a long flow to a healthy host, which could fill its link. It also sends short stages, worth a quarter of
-the link, to 24 hosts that are each paused for half of the time. Offers to those stand in the way of all others.
+the link, to 24 hosts that are each paused for half of the time. Offers to those must not stand in the way of others.
 """
 
 import asyncio

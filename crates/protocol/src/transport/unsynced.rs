@@ -97,15 +97,7 @@ impl Unsynced {
         self.is_tried.then_some(rate as u64)
     }
 
-    /// Returns whether the store must not let these bytes linger, since credit may soon wait for
-    /// them. Those that follow gather again (`journal/slow-links.md`).
-    pub fn add(
-        &mut self,
-        now: Nanos,
-        (ticket, rank): (Ticket, u64),
-        bytes: u64,
-        window: u64,
-    ) -> bool {
+    pub fn add(&mut self, now: Nanos, (ticket, rank): (Ticket, u64), bytes: u64, window: u64) {
         if bytes > 0 {
             let own = self.of_coflows.entry(ticket).or_default();
             *own = (own.0 + bytes, rank);
@@ -118,8 +110,13 @@ impl Unsynced {
         if self.is_pressed() {
             self.pressed_since.get_or_insert(now);
         }
+    }
+
+    /// Returns whether the store must not let the bytes that were just added linger, since credit may soon
+    /// wait for them. Those that follow gather again (`journal/slow-links.md`).
+    pub fn linger(&mut self, bytes: u64, most: u64) -> bool {
         self.lingering = self.bytes.min(self.lingering + bytes);
-        let hurries = self.lingering > self.most_lingering(window);
+        let hurries = self.lingering > most;
         if hurries {
             self.lingering = 0;
         }
@@ -216,6 +213,11 @@ mod tests {
         unsynced.limit(WINDOW)
     }
 
+    fn hurries(unsynced: &mut Unsynced, now: Nanos, bytes: u64, window: u64) -> bool {
+        unsynced.add(now, GIANT, bytes, window);
+        unsynced.linger(bytes, unsynced.most_lingering(window))
+    }
+
     fn fast_link() -> Unsynced {
         Unsynced::new(&Config::new(Policy::FifoTiers, 3_125_000_000, 8_972))
     }
@@ -240,13 +242,18 @@ mod tests {
     fn a_slow_link_gathers_a_whole_write_before_credit_waits_for_it() {
         let config = Config::new(Policy::FifoTiers, 12_500_000, 8_972);
         let window = 8 * config.quantum();
-        assert!(!Unsynced::new(&config).add(SECOND, GIANT, 200_000, window));
+        assert!(!hurries(
+            &mut Unsynced::new(&config),
+            SECOND,
+            200_000,
+            window
+        ));
     }
 
     #[test]
     fn bytes_that_follow_a_hurried_write_gather_for_the_next() {
         let (mut unsynced, burst) = (fast_link(), 1 << 20);
-        let hurries = [0; 10].map(|_| u8::from(unsynced.add(SECOND, GIANT, burst, WINDOW)));
+        let hurries = [0; 10].map(|_| u8::from(hurries(&mut unsynced, SECOND, burst, WINDOW)));
         assert_eq!(hurries, [0, 0, 0, 0, 1, 0, 0, 0, 0, 1]);
     }
 
@@ -255,7 +262,7 @@ mod tests {
         let (mut unsynced, mut now) = (fast_link(), SECOND);
         let before = unsynced.limit(WINDOW);
         for _ in 0..100 {
-            assert!(!unsynced.add(now, GIANT, 10_000, WINDOW));
+            assert!(!hurries(&mut unsynced, now, 10_000, WINDOW));
             now += 20 * MILLISECOND;
             unsynced.synced(now, GIANT.0, 10_000);
         }

@@ -25,6 +25,8 @@ pub(super) struct Window {
     idle_at: Nanos,
     /// When the bytes of [slight](super::coflows::Coflows::is_slight) coflows will have been paid for.
     slight_paid_at: Nanos,
+    /// Until when some coflow has only what it keeps beside bytes that are due.
+    narrow_until: Nanos,
 }
 
 impl Window {
@@ -36,6 +38,7 @@ impl Window {
             unsynced: Unsynced::new(config),
             idle_at: 0,
             slight_paid_at: 0,
+            narrow_until: 0,
         }
     }
 
@@ -73,12 +76,24 @@ impl Window {
         self.granted == 0 || self.granted + paths.sizes.quantum / 2 + bytes < paths.window()
     }
 
-    /// Whether there is room on the link and for the disks, beside that for bytes which are `due`.
-    pub fn has_room_beside(&self, paths: &Paths, due: u64) -> bool {
-        let (taken, window) = (self.granted + self.unsynced.bytes, paths.window());
+    /// Whether there is room on the link and for the disks, beside that for bytes which are `due` until then.
+    pub fn has_room_beside(&mut self, paths: &Paths, (due, until): (u64, Nanos)) -> bool {
+        let (taken, window) = (self.granted + self.unsynced.bytes, paths.steady_window());
         // A long path's credit beyond a short one's is on the wire, and takes no host's time.
         let kept = KEPT_QUANTA * paths.sizes.quantum + window.saturating_sub(paths.sizes.window);
+        if kept + due >= window {
+            self.narrow_until = until;
+        }
         taken < kept || (self.granted + due < window && taken + due < self.unsynced.limit(window))
+    }
+
+    /// The most bytes that the store may keep waiting for others to share their sync.
+    pub fn most_lingering(&self, now: Nanos, paths: &Paths) -> u64 {
+        let usual = self.unsynced.most_lingering(paths.window());
+        match now < self.narrow_until {
+            true => usual.min(KEPT_QUANTA * paths.sizes.quantum / 2),
+            false => usual,
+        }
     }
 
     /// Turns have room of their own, so that they never wait for the window.
@@ -90,7 +105,8 @@ impl Window {
 
     /// Counts bytes as unsynced. Returns whether credit may soon wait for them.
     pub fn store(&mut self, now: Nanos, paths: &Paths, coflow: (Ticket, u64), bytes: u64) -> bool {
-        self.unsynced.add(now, coflow, bytes, paths.window())
+        self.unsynced.add(now, coflow, bytes, paths.window());
+        self.unsynced.linger(bytes, self.most_lingering(now, paths))
     }
 
     pub fn is_disk_bound(&self, paths: &Paths) -> bool {

@@ -157,6 +157,48 @@ fn late_senders_of_a_wide_stage_leave_the_window_to_the_others() {
 }
 
 #[test]
+fn a_wide_stage_on_noisy_hosts_fills_its_link_and_gives_up_on_little_credit() {
+    let workload = Workload {
+        hosts: 1001,
+        link_gbps: 0.4,
+        stages: vec![even_mesh("wide".into(), 0.0, 1..1001, 0..1, 40_000_000)],
+    };
+    let options = Options {
+        round_trip_us: 1500,
+        mix: Mix {
+            stolen: Some((0.25, 100_000_000)),
+            jitter: 1_000_000,
+            ..Mix::default()
+        },
+        ..Options::default()
+    };
+    // The bytes take 800 ms, and 1,070 with the receiver's own pauses.
+    let report = run(&workload, &options);
+    let (took, lost) = (report.stages[0].completion_ms, report.figures["lost_bytes"]);
+    assert!(took < 1700.0 && lost < 1e6, "{took} ms, {lost} bytes lost");
+}
+
+#[test]
+fn senders_that_never_send_a_short_stage_cost_a_giant_little() {
+    let short = |n: u32| even_mesh(n.to_string(), 100.0 * f64::from(n), 2..3, 0..1, 1_200_000);
+    let giant = even_mesh("giant".into(), 0.0, 1..2, 0..1, 100_000_000);
+    let mut stages = Vec::from_iter([giant].into_iter().chain((1..20).map(short)));
+    (stages[1..].iter_mut()).for_each(|stage| stage.senders[0].ready_ms = 10_000.0);
+    let workload = Workload {
+        hosts: 3,
+        link_gbps: 0.4,
+        stages,
+    };
+    let options = Options {
+        sync_ms: 3.0,
+        ..Options::default()
+    };
+    // Its bytes take 2 s.
+    let took = run(&workload, &options).stages[0].completion_ms;
+    assert!(took < 2500.0, "{took} ms");
+}
+
+#[test]
 fn a_tenant_or_a_priority_lets_a_large_stage_keep_half_of_its_links_or_all() {
     let (tenants, urgent_every) = (NonZeroUsize::new(2), NonZeroUsize::new(2));
     for (tenants, urgent_every, expected) in [(tenants, None, 1800.0), (None, urgent_every, 1000.0)]

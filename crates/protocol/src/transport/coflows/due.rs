@@ -16,8 +16,8 @@ use crate::{MILLISECOND, Nanos};
 
 /// Late threads cost a coflow with a longer bottleneck little, and room that is kept for it can idle the link.
 const LONGEST: Nanos = 50 * MILLISECOND;
-/// A coflow's bytes count for at most so many times their time on this link, and for so long on top. So one
-/// whose senders are late or dead costs others little.
+/// A coflow's bytes count for at most so many times their time on this link, and for so long on top, and only
+/// while some have come within that grace. So one whose senders are late or dead costs others little.
 const SPANS: u64 = 3;
 const GRACE: Nanos = 20 * MILLISECOND;
 /// They count against coflows whose bottleneck is at least so many times as large.
@@ -29,6 +29,7 @@ const MOST_COFLOWS: usize = 32;
 struct Claim {
     slot: Slot,
     bytes: u64,
+    since: Nanos,
     until: Nanos,
 }
 
@@ -55,7 +56,12 @@ impl Coflows {
         claims.retain(|it| self.stands(now, it));
         claims.truncate(MOST_COFLOWS - 1);
         let until = now + GRACE + SPANS * self.config.time_of(bytes);
-        claims.push_front(Claim { slot, bytes, until });
+        claims.push_front(Claim {
+            slot,
+            bytes,
+            since: now,
+            until,
+        });
         self.due = Due(claims);
     }
 
@@ -67,11 +73,16 @@ impl Coflows {
                 && self.bottleneck(it.slot) <= self.bottleneck(slot) / RATIO
         };
         let claims = self.due.0.iter().filter(counts);
-        (claims.map(|it| (it.bytes, it.until))).reduce(|a, b| (a.0 + b.0, a.1.min(b.1)))
+        (claims.map(|it| (it.bytes, self.ends_at(it)))).reduce(|a, b| (a.0 + b.0, a.1.min(b.1)))
+    }
+
+    fn ends_at(&self, claim: &Claim) -> Nanos {
+        let quiet_since = claim.since.max(self.downlink.last_served(claim.slot));
+        claim.until.min(quiet_since + GRACE)
     }
 
     fn stands(&self, now: Nanos, claim: &Claim) -> bool {
-        now < claim.until && {
+        now < self.ends_at(claim) && {
             let coflow = &self.all[claim.slot];
             coflow.progress.is_unfinished(Side::Receives) || !coflow.incoming.is_empty()
         }

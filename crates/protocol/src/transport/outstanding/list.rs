@@ -142,9 +142,9 @@ impl List {
     }
 
     /// The flows at these times in that order, and their senders.
-    pub fn between(&self, times: Range<Nanos>) -> impl Iterator<Item = (Handle, HostId)> {
+    pub fn between(&self, times: Range<Nanos>) -> impl Iterator<Item = (Nanos, Handle, HostId)> {
         let flows = self.by_time.range((times.start, 0)..(times.end, 0));
-        flows.map(|&(_, handle)| (handle, self.flows[&handle].sender))
+        flows.map(|&(time, handle)| (time, handle, self.flows[&handle].sender))
     }
 
     pub fn get(&self, handle: Handle) -> Option<&Own> {

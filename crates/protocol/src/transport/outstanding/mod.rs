@@ -118,11 +118,17 @@ impl Outstanding {
         self.awaited.senders()
     }
 
-    /// The flows that have been quiet since before `until`, and their senders, unless an earlier call had them.
-    pub fn take_quiet(&mut self, until: Nanos) -> SmallVec<[(Handle, HostId); 4]> {
+    /// The flows that have been quiet since before `until`, with that time and their senders, unless an earlier call had them.
+    pub fn take_quiet(&mut self, until: Nanos) -> SmallVec<[(Nanos, Handle, HostId); 4]> {
         let from = self.taken_until;
         self.taken_until = from.max(until);
         self.awaited.between(from..self.taken_until).collect()
+    }
+
+    /// Since when the first flow that no such call has had is quiet.
+    pub fn next_quiet(&self) -> Option<Nanos> {
+        let mut flows = self.awaited.between(self.taken_until..Nanos::MAX);
+        flows.next().map(|(since, ..)| since)
     }
 
     /// Stops awaiting a flow's bytes in `range`, and lists those that were.

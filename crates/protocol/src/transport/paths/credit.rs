@@ -28,7 +28,12 @@ impl Paths {
         self.downlink.window(&self.sizes)
     }
 
-    /// The most credit on the downlink, and with each sender that lags.
+    /// The same, without its stretch for late senders.
+    pub fn steady_window(&self) -> u64 {
+        self.downlink.steady_window(&self.sizes)
+    }
+
+    /// The most credit on the downlink.
     fn most_credit(&self) -> u64 {
         self.window().min(self.limit.bytes)
     }
@@ -44,7 +49,7 @@ impl Paths {
     /// Whether a path takes a grant, on top of the credit that it has. All that lag have `apart`.
     pub fn has_room(&self, sender: HostId, granted: impl FnOnce() -> u64, apart: u64) -> bool {
         let lags = self.lagging_senders.has(sender);
-        let own = lags.then(|| self.most_credit());
+        let own = lags.then(|| self.steady_window().min(self.limit.bytes));
         let limit = self.limit_of(sender).into_iter().chain(own).min();
         limit.is_none_or(|limit| {
             let granted = granted();
@@ -147,6 +152,8 @@ impl Paths {
         granted: u64,
     ) {
         self.sweep(now);
+        // Where bytes are really lost, waiting for late ones only delays the repair.
+        self.tail /= 2;
         let full = self.sizes.bytes_in(now.saturating_sub(issue.at)).max(1);
         let loss = Loss {
             bytes,

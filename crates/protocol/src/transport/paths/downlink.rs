@@ -4,6 +4,9 @@
 //! other traffic keeps a queue on it, and the window must grow. Or the link is slow, the queue is this
 //! host's own, and the window must shrink. A *probe* tells which: grants pause until the credit has
 //! drained, and the next one is timed. See `journal/one-controller.md`.
+//!
+//! Senders that are each late by their own time need a larger window too. No queue of this host's could
+//! have reordered their data, so the window *stretches* by how far they do: `journal/noisy-hosts.md`.
 
 use super::gauge::Gauge;
 use super::{GRANTS, Issue, MEMORY, Sizes};
@@ -13,6 +16,11 @@ use crate::{HostId, Nanos};
 const TRIPS_PER_PROBE: u64 = 8;
 /// The most of the link that a round trip counts for, in bytes. It bounds the memory.
 pub(super) const MOST_IN_FLIGHT: u64 = 48 << 20;
+/// The window stretches by so many times the mean disorder, which is taken over about so many bursts.
+const STRETCH: u64 = 3;
+const DISORDER_BURSTS: u64 = 32;
+/// It stretches by at most this much, since all of that may come at once.
+const MOST_STRETCH: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
 enum Probe {
@@ -36,6 +44,8 @@ pub(super) struct Downlink {
     /// What the last probe took, or any less that data has taken since.
     round_trip: Option<Nanos>,
     probe: Probe,
+    /// The mean time by which data is passed by other senders'.
+    disorder: Nanos,
     /// Since when all data has been late.
     late_since: Option<Nanos>,
     /// What the latest data took.
@@ -54,6 +64,7 @@ impl Downlink {
     pub const SOUND: Self = Self {
         round_trip: None,
         probe: Probe::Rests(0),
+        disorder: 0,
         late_since: None,
         took: 0,
         took_before: 0,
@@ -69,9 +80,26 @@ impl Downlink {
 
     /// The window at the configured rate. A long path gets only half of the usual one on top of its
     /// needs: any more would stand in a queue.
-    fn sound_window(&self, sizes: &Sizes) -> u64 {
+    fn window_with(&self, sizes: &Sizes, stretch: u64) -> u64 {
         let in_flight = sizes.bytes_in(self.round_trip()).min(MOST_IN_FLIGHT);
-        sizes.window.max(in_flight * 5 / 4 + sizes.window / 2)
+        sizes
+            .window
+            .max(in_flight * 5 / 4 + sizes.window / 2 + stretch)
+    }
+
+    fn sound_window(&self, sizes: &Sizes) -> u64 {
+        let most = MOST_STRETCH.min(sizes.buffer.saturating_sub(sizes.window));
+        self.window_with(sizes, sizes.bytes_in(STRETCH * self.disorder).min(most))
+    }
+
+    pub fn steady_window(&self, sizes: &Sizes) -> u64 {
+        self.gauge.scale(sizes, self.window_with(sizes, 0))
+    }
+
+    /// Data has come after some that was granted so much later. Beyond the least timeout it was set apart.
+    pub fn note_order(&mut self, sizes: &Sizes, passed_by: Nanos) {
+        let sum = (DISORDER_BURSTS - 1) * self.disorder + passed_by.min(sizes.least_timeout);
+        self.disorder = sum / DISORDER_BURSTS;
     }
 
     fn window_by(&self, gauge: &Gauge, sizes: &Sizes) -> u64 {

@@ -33,12 +33,14 @@ use super::config::Config;
 use super::pieces::{Burst, Shape};
 use super::wire::Grant;
 use crate::delay::Delay;
-use crate::{HostId, Nanos, SECOND};
+use crate::{HostId, MILLISECOND, Nanos, SECOND};
 
 /// What was learnt ends after this long without more to show it. No timeout is longer.
 const MEMORY: Nanos = SECOND;
 /// A shape ends after this long without use.
 const SHAPE_MEMORY: Nanos = 600 * SECOND;
+/// The longest that a peer is awaited because others have been late. A loss may take so long to repair.
+const LONGEST_TAIL: Nanos = 100 * MILLISECOND;
 /// However little credit is allowed, it is this many grants. With fewer, too many losses would have no
 /// later data to reveal them: `journal/loss-limits.md`.
 const GRANTS: u64 = 4;
@@ -71,8 +73,12 @@ pub(super) struct Paths {
     sweep_at: Nanos,
     /// When each silent path's next step is due.
     silences: BTreeSet<(Nanos, HostId)>,
-    /// Of all paths, from an offer to its answer and from a grant to its data.
+    /// Of all paths, from an offer to its answer and from a grant to its data, but for answers that were passed.
     delay: Delay,
+    /// Twice what the slowest of those has lately taken, unless all were one peer's. Where several hosts
+    /// pause, any may be next.
+    tail: Nanos,
+    last_passed: Option<HostId>,
     /// The least timeout while overload lasts. The estimate is too slow to follow its end.
     pub strained: Nanos,
     pub uplink: Uplink,
@@ -98,6 +104,8 @@ impl Paths {
             sweep_at: 0,
             silences: BTreeSet::new(),
             delay: Delay::new(0),
+            tail: 0,
+            last_passed: None,
             strained: 0,
             uplink: Uplink::new(),
             stripe: 0,
@@ -126,10 +134,16 @@ impl Paths {
         self.delay.longest().min(MEMORY).max(least)
     }
 
-    /// The least timeout of one path, or 0 if it is like the others.
+    /// How long a link may idle for an answer, before that is no longer counted on. No peer's lateness
+    /// moves it.
+    pub fn idle_time(&self) -> Nanos {
+        self.sizes.least_timeout / 2 + 2 * self.round_trip()
+    }
+
+    /// The least time before a peer's answer is given up on. Nothing else waits for it so long.
     pub fn patience(&self, peer: HostId) -> Nanos {
         let own = self.table.get(&peer).and_then(|path| path.delay);
-        own.map_or(0, |(delay, _)| delay.longest().min(MEMORY))
+        (own.map_or(0, |(delay, _)| delay.longest().min(MEMORY))).max(self.tail)
     }
 
     pub fn timeout_of(&self, peer: HostId) -> Nanos {
@@ -137,7 +151,7 @@ impl Paths {
     }
 
     /// A peer has answered after so long. That may span its pause, so it counts only so far.
-    pub fn answered(&mut self, now: Nanos, peer: HostId, took: Nanos) {
+    fn answered(&mut self, now: Nanos, peer: HostId, took: Nanos) {
         let took = took.min(2 * self.timeout_of(peer));
         if 2 * took > self.timeout() {
             self.sweep(now);
@@ -148,8 +162,15 @@ impl Paths {
             own.sample(took);
         }
         // A flow within this host would make every path look short.
-        if peer != self.host {
+        if peer == self.host {
+            return;
+        }
+        let passed_by = [&self.lagging_senders, &self.lagging_receivers]
+            .map(|others| others.passed_by(peer, now.saturating_sub(took)));
+        if passed_by[0].max(passed_by[1]) <= self.sizes.least_timeout {
             self.delay.sample(took);
+        } else if self.last_passed.replace(peer).is_some_and(|it| it != peer) {
+            self.tail = self.tail.max(LONGEST_TAIL.min(2 * took));
         }
     }
 
@@ -165,10 +186,12 @@ impl Paths {
         if sender != self.host {
             let timeout = self.timeout();
             (self.downlink).sample(now, &self.sizes, sender, (issue, took), timeout);
+            let passed_by = (self.lagging_senders).passed_by(sender, now.saturating_sub(took));
+            self.downlink.note_order(&self.sizes, passed_by);
             // A sender that is only busy keeps credit for a while, and then hands it back.
             let held =
                 (now.saturating_sub(issue.at + took)).min(self.sizes.time_of(self.sizes.hold));
-            let margin = self.sizes.time_of(self.window()) + held;
+            let margin = self.sizes.time_of(self.steady_window()) + held;
             (self.lagging_senders).answered(now, &self.sizes, sender, [issue.at, margin]);
         }
     }
@@ -264,6 +287,7 @@ impl Paths {
             return;
         }
         self.sweep_at = now + MEMORY / 8;
+        self.tail -= self.tail / 8;
         self.uplink.sweep(now);
         self.downlink.forget_if_idle(now);
         self.lagging_senders.sweep(now);

@@ -66,13 +66,21 @@ impl Paths {
         }
     }
 
+    /// The peer has used or returned credit, so what lapsed was late, and not lost.
+    pub fn excuse(&mut self, peer: HostId) {
+        self.silent(peer).map(|silent| silent.lapsed.take());
+    }
+
     /// A ping has come back.
     pub fn reopen(&mut self, now: Nanos, peer: HostId) -> Option<Box<Silent>> {
         let mut silent = self.table.get_mut(&peer)?.silent.take()?;
         self.silences.remove(&(silent.due.1, peer));
         // Without this, a round trip longer than the timeout would never be measured.
         if silent.pings > 1 {
+            // A ping may as well have been lost, which says nothing of other peers.
+            let tail = std::mem::take(&mut self.tail);
             self.back_off(now, peer);
+            self.tail = tail;
         }
         silent
             .lapsed

@@ -18,6 +18,8 @@ pub(in crate::transport) struct Sizes {
     pub quantum: u64,
     /// On a short path.
     pub window: u64,
+    /// What the sockets hold.
+    pub buffer: u64,
     /// What a sender may let its credit wait behind.
     pub hold: u64,
     /// The least credit with which a sound link can do: enough for later data to reveal a loss.
@@ -48,6 +50,7 @@ impl Sizes {
         Self {
             quantum,
             window: window.max(quantum),
+            buffer: config.receive_buffer_bytes,
             hold: margins.hold,
             least: (2 * quantum).max(GRANTS * u64::from(config.burst_bytes)),
             narrowest: GRANTS * turn,

@@ -8,7 +8,7 @@ use super::Receiver;
 use crate::transport::coflows::Way;
 use crate::transport::common::Common;
 use crate::transport::outstanding::Cause;
-use crate::transport::paths::Issue;
+use crate::transport::paths::{Issue, Paths};
 use crate::transport::queue::Pending;
 use crate::transport::reserve::{MOST_AT_ONCE, RESUME};
 use crate::transport::side::Side;
@@ -23,10 +23,8 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
-        for (handle, sender) in self.outstanding.take_quiet(common.paths.passed_before()) {
-            common.paths.lagging_senders.owes(now, sender);
-            self.settle(now, common, handle);
-        }
+        self.set_apart(now, common, common.paths.passed_before());
+        self.is_blocked = false;
         let before = self.window.granted + self.window.apart;
         self.window.unread = match common.has_backlog {
             true => self.outstanding.cost_of_overtaken(),
@@ -41,6 +39,7 @@ impl Receiver {
             };
             let begun = (self.window.granted + self.window.apart).saturating_sub(before);
             let Some(most) = self.room_for(now, common, handle, begun) else {
+                self.is_blocked = true;
                 break;
             };
             if count == MOST_AT_ONCE {
@@ -74,6 +73,22 @@ impl Receiver {
         }
     }
 
+    /// Takes the credit of flows that have been quiet since before `until` out of the window.
+    fn set_apart(&mut self, now: Nanos, common: &mut Common, until: Nanos) {
+        for (since, handle, sender) in self.outstanding.take_quiet(until) {
+            let paths = &mut common.paths;
+            (paths.lagging_senders).owes(now, &paths.sizes, sender, since);
+            self.settle(now, common, handle);
+        }
+    }
+
+    /// When the link will have idled too long for credit that keeps a flow waiting.
+    pub(super) fn idles_at(&self, paths: &Paths) -> Option<Nanos> {
+        let fits = self.window.granted + self.window.apart + paths.window() <= paths.sizes.buffer;
+        let since = (self.is_blocked && fits).then(|| self.outstanding.next_quiet())??;
+        Some(since.max(self.arrived_at) + paths.idle_time())
+    }
+
     /// The best waiting flow whose path can take more, and when a better one may go.
     fn next_flow(&self, now: Nanos, common: &mut Common) -> (Option<Handle>, Option<Nanos>) {
         common.next_flow(now, Side::Receives, |paths, sender| {
@@ -92,7 +107,7 @@ impl Receiver {
                 Some(until)
             }
             _ => (common.coflows.due_before(now, flow.place.slot))
-                .filter(|&(due, _)| !self.window.has_room_beside(&common.paths, due))
+                .filter(|&due| !self.window.has_room_beside(&common.paths, due))
                 .map(|(_, until)| until),
         };
         let coflow = (flow.key.ticket, flow.disk_rank(now, common));
@@ -198,6 +213,7 @@ impl Receiver {
                 }
             }
             common.counters.grants_returned += 1;
+            common.paths.excuse(from);
             let end = back.offset.saturating_add(back.length.into());
             let voided = self.outstanding.void(back.receiver, back.offset..end);
             let bytes = voided.into_iter().map(|range| flow.unclaim(range)).sum();
@@ -221,7 +237,13 @@ impl Receiver {
 
     /// Lets overdue credit lapse, so that a dead or paused sender holds none of the window.
     pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
-        let (timeout, read) = (common.paths.timeout(), now.min(common.read_up_to));
+        let (timeout, read) = (common.paths.timeout(), common.heard_up_to(now));
+        // Credit that a sender's patience keeps from lapsing leaves the window all the same.
+        let counts_for = match self.idles_at(&common.paths).is_some_and(|at| at <= read) {
+            true => timeout.min(common.paths.idle_time()),
+            false => timeout,
+        };
+        self.set_apart(now, common, (read + 1).saturating_sub(counts_for));
         for _ in 0..MOST_AT_ONCE {
             let Some((credit, cause)) = self.outstanding.poll_overdue(read, timeout) else {
                 break;

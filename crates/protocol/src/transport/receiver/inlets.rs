@@ -26,7 +26,7 @@ impl Receiver {
         }
         let fresh = flow.fresh(now, common, handle);
         let has_inlet = self.with_inlets(|inlets| {
-            inlets.most_lingering = (self.window.unsynced).most_lingering(common.paths.window());
+            inlets.most_lingering = self.window.most_lingering(now, &common.paths);
             let inlet = inlets
                 .open
                 .entry(Tail::of(handle))

@@ -1,6 +1,7 @@
 //! The offers that await an answer, and the credit that they may bring.
 //!
-//! Offers to a receiver that lags stand in the way of no other's. It has a margin of its own.
+//! An offer keeps worse flows waiting only for the link's [idle time](Paths::idle_time), and its receiver then
+//! lags. Offers to one that lags stand in the way of no other's. It has a margin of its own.
 
 use crate::transport::paths::Paths;
 use crate::transport::queue::Key;
@@ -9,16 +10,21 @@ use crate::{HostId, Nanos};
 
 /// Offers that may await an answer at once. Receivers that lag share as many again, and have one at least.
 const MOST_UNANSWERED: usize = 64;
+/// With all of those, which bounds the work for an offer.
+const MOST_IN_ALL: usize = 8 * MOST_UNANSWERED;
 
 pub(super) struct Asked {
     pub key: Key,
     pub handle: Handle,
     pub to: HostId,
+    /// When it was made, until it is set apart.
+    pub counted_since: Option<Nanos>,
     pub due: Nanos,
     /// The credit that it may bring. Many offers meet a busy receiver, so not a whole grant.
     pub hope: u64,
 }
 
+/// Oldest first.
 #[derive(Default)]
 pub(super) struct Unanswered(Vec<Asked>);
 
@@ -33,11 +39,13 @@ impl Unanswered {
 
     /// Those whose answers can be counted on.
     pub fn prompt(&self, paths: &Paths) -> impl Iterator<Item = &Asked> {
-        (self.0.iter()).filter(|offer| !paths.lagging_receivers.has(offer.to))
+        (self.0.iter())
+            .filter(|it| it.counted_since.is_some() && !paths.lagging_receivers.has(it.to))
     }
 
     pub fn is_full(&self, paths: &Paths) -> bool {
-        self.0.len() >= MOST_UNANSWERED && self.prompt(paths).count() >= MOST_UNANSWERED
+        self.0.len() >= MOST_IN_ALL
+            || (self.0.len() >= MOST_UNANSWERED && self.prompt(paths).count() >= MOST_UNANSWERED)
     }
 
     /// Whether a receiver may have another offer. One that lags may be hoped to give `margin`.
@@ -53,7 +61,21 @@ impl Unanswered {
         self.0.extract_if(.., move |offer| offer.due <= now)
     }
 
-    pub fn deadline(&self) -> Option<Nanos> {
-        self.0.iter().map(|offer| offer.due).min()
+    /// Stops counting on those that were late by the time `read`, and says whether there were any.
+    pub fn set_apart(&mut self, now: Nanos, paths: &mut Paths, read: Nanos) -> bool {
+        let (mut any, idle_time) = (false, paths.idle_time());
+        for offer in &mut self.0 {
+            if let Some(since) = offer.counted_since.take_if(|it| *it + idle_time <= read) {
+                (paths.lagging_receivers).owes(now, &paths.sizes, offer.to, since);
+                any = true;
+            }
+        }
+        any
+    }
+
+    pub fn deadline(&self, paths: &Paths) -> Option<Nanos> {
+        let first = self.0.iter().find_map(|offer| offer.counted_since);
+        let idles_at = first.map(|since| since + paths.idle_time());
+        self.0.iter().map(|offer| offer.due).chain(idles_at).min()
     }
 }

@@ -42,5 +42,5 @@ fn bytes_that_never_come_soon_cease_to_count() {
     let coflows = &net.hosts[0].common.coflows;
     let is_due_at =
         |ms| (coflows.due_before(ms * MILLISECOND, coflows.slot(giant).unwrap())).is_some();
-    assert_eq!([70, 90].map(is_due_at), [true, false]);
+    assert_eq!([15, 25].map(is_due_at), [true, false]);
 }

@@ -17,6 +17,7 @@ mod port;
 mod slight;
 mod starving;
 mod strangers;
+mod stutter;
 
 use std::collections::{BTreeMap, BTreeSet};
 

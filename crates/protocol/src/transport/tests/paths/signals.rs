@@ -43,12 +43,15 @@ fn nothing_is_given_up_on_that_may_be_waiting_in_a_socket() {
     net.run_until(10 * MILLISECOND);
     let (read, woken) = (net.now, net.now + 50 * MILLISECOND);
     let receiver = &mut net.hosts[1];
-    let lapsed = [read, woken].map(|time| {
-        receiver.set_read_up_to(time);
-        receiver.handle_timeout(woken);
+    let later = woken + 2 * MILLISECOND;
+    // Just after a pause of its own, the data may not even have reached the socket.
+    let times = [(read, woken), (woken, woken), (read, later), (later, later)];
+    let lapsed = times.map(|(read, now)| {
+        receiver.set_read_up_to(read);
+        receiver.handle_timeout(now);
         receiver.counters().grants_lapsed > 0
     });
-    assert_eq!(lapsed, [false, true]);
+    assert_eq!(lapsed, [false, false, false, true]);
 }
 
 #[test]
