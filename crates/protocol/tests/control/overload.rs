@@ -276,11 +276,18 @@ fn short_coflows_of_undeclared_size_are_limited_too_and_large_ones_are_not() {
 
 #[test]
 fn a_flood_is_limited_though_none_of_it_has_ended() {
-    let mut cluster = Cluster::new(3);
-    cluster.flow_bytes = 10_000;
-    cluster.paces.insert(2, (cluster.flow_bytes / 10, 0));
-    let admitted = taken(&mut cluster, &shuffle(&[1], &[2]), 1_000, SECOND / 200);
-    assert!(admitted < 150, "{admitted}");
+    // At one host it could be a slow disk, until that has had its time.
+    for (receivers, most) in [(3, 150), (1, 300)] {
+        let mut cluster = Cluster::new(7);
+        cluster.flow_bytes = 10_000;
+        (4..7).for_each(|host| _ = cluster.paces.insert(host, (1_000, 0)));
+        let calls = spread(&mut cluster, (1_000, SECOND / 200), |n| {
+            let turn = n as HostId % receivers;
+            (0, shuffle(&[1 + turn], &[4 + turn]))
+        });
+        let admitted = calls.iter().flatten().count();
+        assert!(admitted < most, "{receivers}: {admitted}");
+    }
 }
 
 #[test]
@@ -300,12 +307,20 @@ fn a_slow_disk_of_an_idle_cluster_is_no_overload() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn nor_is_a_slow_disk_under_hundreds_of_coflows() {
-    let mut cluster = Cluster::new(3);
-    cluster.queued.insert("data-1".into(), 3 * SECOND / 5);
-    let admitted = taken(&mut cluster, &shuffle(&[1], &[2]), 500, SECOND / 500);
-    assert_eq!(admitted, 500, "a known issue");
+    for delay in [3 * SECOND / 5, SECOND] {
+        let mut cluster = Cluster::new(3);
+        cluster.queued.insert("data-1".into(), delay);
+        let admitted = taken(&mut cluster, &shuffle(&[1], &[2]), 1_500, SECOND / 500);
+        assert_eq!(admitted, 1_500, "{delay}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn nor_is_one_that_takes_seconds() {
+    let (admitted, _) = offer(&mut Cluster::new(3), 3 * SECOND, false);
+    assert_eq!(admitted, 1_000, "a known issue");
 }
 
 #[test]

@@ -96,7 +96,7 @@ struct Limit {
     jam: Jam,
     /// When each transit of the last target's time left it.
     ended: VecDeque<Nanos>,
-    /// The time of the last, and of the last whose work was unknown.
+    /// The time of the last, and of the last whose work was unknown. Each is 0 until one has left.
     took: Nanos,
     unknown_took: Nanos,
     /// The age of the oldest that is overdue, if any is or lately was.
@@ -199,9 +199,12 @@ impl Throttle {
         {
             return false;
         }
-        let grace = match delay > MOST_TARGETS * base || link.strained_timeout() > 0 {
-            true => GRACE.min(CLUSTER_GRACE / cluster.max(1)),
-            false => GRACE,
+        let may_be_disk = delay <= MOST_TARGETS * base && link.strained_timeout() == 0;
+        let grace = match may_be_disk {
+            // A queue lets some out all the time. A steady delay lets none out at first, and then shows its length.
+            true if limit.took == 0 && matches!(limit.jam, Jam::At(_)) => return false,
+            true => GRACE,
+            false => GRACE.min(CLUSTER_GRACE / cluster.max(1)),
         };
         limit.has_refused |= limit.graced >= grace;
         limit.graced += 1;
