@@ -45,9 +45,15 @@ Options that were not built:
 - **Members refuse.** They see all of their load. But a share, a ballot and their undoing are a large part of a small stage's work, so at ten times the peak the refusals would be the overload.
 - **The link's strain alone.** It [saw nothing](overload.md#which-signal) while bytes starved beside real-time control. It is used to tell overload from a fault, and to end the grace.
 
+## The thread that looks at unsynced sources
+
+The tester saw it take 23% of the core, in 2d06bebc. There it slept and woke for each source, and opened each file to hash its mounts. Both have since gone.
+In three profiles of the collapse, one with unsynced files, it was not among the five busiest threads, and under this rule it took 1.1%. We did not profile 2d06bebc again.
+
 ## Costs and limits
 
 - The first 1.2 to 1.8 s of an overload is admitted, since strain is reviewed once a tick. At ten times the peak that was about 950 stages, and few ended in the first 5 s.
 - Each host may always have one transit under way. So 4,000 hosts that each submit one stage in half a minute refuse none, and those stages must simply complete.
 - A stage that waits for a slow host is told from one that waits for all only by its neighbours. A host whose last three stages each met another slow machine refuses others too, until one is prompt.
 - `rack`, `crowd`, `blocks` and `volleys` have no refusal in the simulator, before or after, and the same times.
+- So do 4,200 simulated hosts at 400,000 tiny stages an hour, with one host in a hundred up to 0.9 s late, or with syncs of 0.6 s: all 1,647 complete. The simulator's hosts take no time to compute, so that shows only that nothing sound is refused.
