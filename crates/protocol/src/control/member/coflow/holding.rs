@@ -252,9 +252,6 @@ impl Member {
         flow: FlowId,
         loan: Option<Ticket>,
     ) -> Availability {
-        if cx.is_moving && self.goes_by_readings() {
-            return self.availability_as_read(cx, flow);
-        }
         let Some(loan) = loan else {
             return self.availability(cx, flow);
         };
