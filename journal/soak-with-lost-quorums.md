@@ -184,6 +184,18 @@ Once failed coflows served one version, 5 of the next 3,600 failed:
 | 5083000370 | The restored record had a move's copy and not its end, so the receiver fetched the flows that it had handed over. We had written that the heir had lost them. An excuse for just that case left the seed failing, since the heir's backup had the flow | It still fails. Only bytes are wasted |
 | 4282000157 | It passes at that commit, so its wait was not traced again | |
 
-Fresh seed 4091000258 failed there too. A client rerouted saved batches to a draining host, heard that they were `lost`, and sealed after the host had left. The coflow rightly failed with `host_lost`, which the checker allows only after an outage. It stays unexcused.
+Of the fresh seeds, 4091000258 and 4091000588 showed [a false cause](bugs/refuser-is-said-to-leave-with-flows.md), and 91000587 more hosts that had missed a growth.
+
+### The copy of an unfinished move
+
+A move from an open coflow takes some flows of a lot, and a sender restarts. The receiver, a sibling's holder and the sources are then lost. The heir's copy is right, and its read gives `data_lost` with a pointer to `tagflow rescue`.
+
+No rule can do better with what is stored. Had the receiver been wiped before the restart, and the source rewritten during an unanswered call, the heir would have the same bytes and they would be wrong. The two records differ only in sums whose other terms are lost.
+
+| Option | Result |
+|---|---|
+| A move records each flow as a reading, as a loan does | Built, in "Record each flow that a move takes from an open coflow as a reading". The read then works. But a stand-in's other bytes fail the coflow, after only a drain and a lost sender: `a_stand_in_may_send_other_bytes_for_a_flow_that_has_been_moved`. Removed in "Record no reading for a move" |
+| The heir stores the terms that the receiver vouches for after the verdict | Not built. It misses a receiver that dies with the verdict |
+| The log has each flow's term for a source that is opened again | Not built. It would do, for a new kind of entry and 16 bytes for each flow of a sender that restarts |
 
 The goal of 30,000 clean seeds is not met.

@@ -2,6 +2,7 @@
 
 use tagflow_protocol::control::membership::Change;
 use tagflow_protocol::request::{Call, Code, Trouble, Verdict};
+use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{CoflowId, HostId, SECOND};
 
 use crate::cluster::*;
@@ -135,5 +136,59 @@ fn a_leaver_whose_last_batch_was_not_handed_over_is_trouble() {
     assert_eq!(
         cluster.ok(11, id, Call::Status).troubles,
         [(2, Trouble::Silent)]
+    );
+}
+
+#[test]
+fn a_host_that_refused_a_saved_batch_is_not_said_to_have_left_with_it() {
+    let mut cluster = Cluster::new(12);
+    cluster.caller.is_independent = true;
+    let id = opened(&mut cluster, 11);
+    start_moving(&mut cluster, 5);
+    let flow = None;
+    let reroute = Reroute {
+        receivers: vec![Move {
+            from: 2,
+            to: 5,
+            flow,
+        }],
+        ..Reroute::default()
+    };
+    cluster.call(11, id, Call::Reroute { number: 0, reroute });
+    cluster.sleep(SECOND);
+    cluster.propose(Change::Leave(5));
+    cluster.sleep(20 * SECOND);
+    cluster.boot(11);
+    cluster.ok(0, id, Call::Seal);
+    let verdict = cluster.ok(0, id, Call::Wait).verdict;
+    assert!(
+        matches!(&verdict, Some(Verdict::Failed(it)) if it.code == Code::Draining),
+        "{verdict:?}"
+    );
+}
+
+#[test]
+fn a_stand_in_may_send_other_bytes_for_a_flow_that_has_been_moved() {
+    let mut cluster = Cluster::new(12);
+    let id = opened(&mut cluster, 11);
+    start_moving(&mut cluster, 2);
+    cluster.sleep(5 * SECOND);
+    assert_eq!(holders(&cluster, 0).len(), 2);
+    cluster.files.insert("data-0".into(), Some(1));
+    let (from, to, flow) = (0, 1, None);
+    let sender = SenderMove {
+        hosts: Move { from, to, flow },
+        source: None,
+        late: false,
+    };
+    let reroute = Reroute {
+        senders: vec![sender],
+        ..Reroute::default()
+    };
+    cluster.call(11, id, Call::Reroute { number: 0, reroute });
+    cluster.call(11, id, Call::Seal);
+    assert_eq!(
+        cluster.ok(11, id, Call::Wait).verdict,
+        Some(Verdict::Complete)
     );
 }

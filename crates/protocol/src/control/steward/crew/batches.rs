@@ -580,9 +580,17 @@ impl Crew {
     }
 
     /// Why a saved batch keeps the coflow from completing, if one does.
-    pub fn standing_loss(&self, cx: &Context) -> Option<Error> {
-        let told = self.batches.as_ref()?.losses.values().next().cloned();
-        told.or_else(|| self.absent_heirs(cx).find_map(|host| removal_of(cx, host)))
+    pub fn standing_loss(&self, cx: &Context, log: &Log) -> Option<Error> {
+        let batches = self.batches.as_ref()?;
+        let cause_at = |host| {
+            let removal = removal_of(cx, host)?;
+            // It cannot say again that it had refused its flows.
+            let own = batches.moved.iter().filter(|it| it.1.has_heir(host));
+            let mut causes = own.filter_map(|it| Some(log.get(log.lost_at(*it.0)?).cause()));
+            Some(causes.find(|it| it.host == Some(host)).unwrap_or(removal))
+        };
+        let told = batches.losses.values().next().cloned();
+        told.or_else(|| self.absent_heirs(cx).find_map(cause_at))
     }
 
     /// Whether the member's silence holds up the verdict, or a batch of at least this age.
