@@ -76,7 +76,7 @@ fn a_dead_stewards_complete_coflows_are_all_taken_over_but_not_at_once() {
     }
 }
 
-/// Host 0 is the steward of many coflows until this befalls it. Returns the most that get a new one in a tenth of a second.
+/// Host 0 is the steward of many coflows until this befalls it. Returns the most that one host takes over in a tenth of a second.
 fn most_takeovers(submit: Call, event: fn(&mut Cluster, HostId)) -> u64 {
     let (mut cluster, all) = (Cluster::new(4), 4 * COFLOWS as u64);
     for _ in 0..all {
@@ -85,29 +85,31 @@ fn most_takeovers(submit: Call, event: fn(&mut Cluster, HostId)) -> u64 {
     }
     cluster.sleep(SECOND);
     event(&mut cluster, 0);
-    let stewarded = |it: &Cluster| it.total(|stats| stats.coflows_stewarded);
-    let (mut most, mut before, until) = (0, 0, cluster.now + 100 * SECOND);
-    while before < all {
-        assert!(cluster.now < until, "{before} of {all}");
+    let stewarded =
+        |it: &Cluster| Vec::from_iter(it.hosts.values().map(|it| it.stats().coflows_stewarded));
+    let (mut most, until) = (0, cluster.now + 100 * SECOND);
+    while let before = stewarded(&cluster)
+        && before.iter().sum::<u64>() < all
+    {
+        assert!(cluster.now < until, "{before:?} of {all}");
         cluster.sleep(100 * MILLISECOND);
-        most = most.max(stewarded(&cluster).saturating_sub(before));
-        before = stewarded(&cluster);
+        for (after, before) in stewarded(&cluster).into_iter().zip(before) {
+            most = most.max(after.saturating_sub(before));
+        }
     }
     most
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn nor_are_its_undecided_coflows_taken_over_at_once() {
     let most = most_takeovers(open(), Cluster::kill);
-    assert!(most < COFLOWS as u64, "a known issue");
+    assert!(most < COFLOWS as u64 / 3, "{most}");
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn nor_are_the_coflows_of_a_steward_that_restarts() {
     let most = most_takeovers(whole(shuffle(&[1], &[2])), Cluster::boot);
-    assert!(most < COFLOWS as u64, "a known issue");
+    assert!(most < COFLOWS as u64 / 3, "{most}");
 }
 
 #[test]

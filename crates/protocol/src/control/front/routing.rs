@@ -6,6 +6,7 @@ use super::wide::Leader;
 use super::{Origin, Pending};
 use crate::control::Control;
 use crate::control::context::{Clients, Context, Timer};
+use crate::control::member::Members;
 use crate::control::message::{Answer, Ask, Binding, Message, Op, Route};
 use crate::control::record;
 use crate::control::register::Ballot;
@@ -18,11 +19,19 @@ use crate::{CoflowId, HostId, MILLISECOND, SECOND};
 /// Hops after which a call pauses between tries, as stewards may be duelling.
 const EAGER_HOPS: u32 = 4;
 
-/// Whether the host is silent, though not yet for as long as a steward may work on a draft. One that has left
-/// will not be heard again.
-fn is_hushed(cx: &Context, host: HostId) -> bool {
-    let longest = (cx.config().call_timeout).min(cx.config().host_timeout / 2);
-    cx.is_peer(host) && cx.link().is_suspect(host) && cx.link().silence(host) < longest
+impl Pending {
+    /// Its steward, if that is silent, though not yet for as long as it may be busy. One that has left will not be
+    /// heard again.
+    fn hushed(&self, cx: &Context, members: &Members) -> Option<Ballot> {
+        let longest = (cx.config().call_timeout).min(cx.config().host_timeout / 2);
+        let (term, longest) = match self.origin {
+            Origin::Member(ticket) => (members.term_of(ticket)?, longest),
+            // It must still have time for a takeover, if it alone is cut off from the steward.
+            _ => (self.via?, longest / 3),
+        };
+        let is_silent = cx.is_peer(term.host) && cx.link().is_suspect(term.host);
+        (is_silent && cx.link().silence(term.host) < longest).then_some(term)
+    }
 }
 
 impl Control {
@@ -132,13 +141,7 @@ impl Control {
             binding: call.binds.then(|| Binding {
                 watch: call.watch.clone(),
             }),
-            hushed: match call.origin {
-                Origin::Member(ticket) => self
-                    .members
-                    .term_of(ticket)
-                    .filter(|it| is_hushed(&self.cx, it.host)),
-                _ => None,
-            },
+            hushed: call.hushed(&self.cx, &self.members),
             left_ms: (call.waits_until().or(call.leaves_at))
                 .map(|until| until.saturating_sub(self.cx.now()) / MILLISECOND),
             cut: call.cut.take(),
@@ -170,7 +173,11 @@ impl Control {
         }
         let cx = &mut self.cx;
         cx.rewatch(call.target.take(), None, call.closeness());
-        let most = (MILLISECOND << call.hops.min(20)).min(cx.link().patience());
+        // A keeper finds a dead steward silent only a moment later.
+        let is_prompt =
+            call.hushed(cx, &self.members).is_some() && !matches!(call.op, Op::Rejoin(..));
+        let longest = cx.link().patience() / if is_prompt { 4 } else { 1 };
+        let most = (MILLISECOND << call.hops.min(20)).min(longest);
         let at = cx.now() + cx.rng().u64(most / 4..most);
         cx.set_timer(Timer::Call(number), at.min(call.deadline));
     }

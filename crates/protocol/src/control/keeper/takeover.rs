@@ -1,4 +1,6 @@
 //! A keeper watches the steward of each coflow that it keeps, and takes over when that has gone.
+//!
+//! **Takeovers come ever more slowly.** Each has to deal every share again, which may be what silences the next steward.
 
 use super::Keeper;
 use super::copy::{Past, RegisterCopy};
@@ -7,7 +9,11 @@ use crate::control::context::{Context, Timer};
 use crate::control::link::Watch;
 use crate::control::message::{Message, ToSteward};
 use crate::control::register::Ballot;
-use crate::{CoflowId, HostId, Nanos};
+use crate::{CoflowId, HostId, Nanos, SECOND};
+
+/// So many stewards in a row may simply have died.
+const FREE_TAKEOVERS: u8 = 2;
+const MOST_PATIENCES: u64 = 6;
 
 impl Keeper {
     /// A host that holds a register only for the next generation leaves it to this one's voters.
@@ -26,6 +32,13 @@ impl Keeper {
         if term.is_none() || term != copy.watched {
             let old = std::mem::replace(&mut copy.watched, term);
             cx.rewatch(old.map(|t| t.host), term.map(|t| t.host), Watch::Close);
+            if let Some((old, new)) = old.zip(term)
+                && old.host != new.host
+                && (!copy.vacant || old.host == cx.host())
+            {
+                let count = takeovers(cx, copy).saturating_add(1);
+                copy.replaced = (count, (cx.now() / SECOND) as u32);
+            }
             copy.vacant = false;
             let wait = match term {
                 None => cx.config().retention,
@@ -71,15 +84,23 @@ impl Keeper {
         self.give_up_on_lost(cx);
         self.retry_all_postponed(cx);
         for (id, copy) in self.copies.iter() {
-            if copy
-                .watched
-                .is_some_and(|term| cx.link().is_suspect(term.host))
+            if (copy.watched).is_some_and(|term| has_fallen_silent(cx, copy, term))
                 && !cx.has_queued(Chore::Takeover(id))
             {
                 let at = cx.now() + cx.link().patience() / 2 + takeover_delay(cx, id);
                 cx.hasten_timer(Timer::Keeper(id), at);
             }
         }
+    }
+
+    /// Whether this is the latest term that the keeper knows of, and it would not yet replace that for its silence.
+    pub fn hears(&self, cx: &Context, id: CoflowId, term: Ballot) -> bool {
+        self.promised(id) == Some(term)
+            && (self.copies.get(id)).is_some_and(|copy| !has_fallen_silent(cx, copy, term))
+    }
+
+    pub fn backs_off(&self, cx: &Context, id: CoflowId) -> bool {
+        (self.copies.get(id)).is_some_and(|copy| takeovers(cx, copy) >= FREE_TAKEOVERS)
     }
 
     /// Its turn has come.
@@ -98,10 +119,7 @@ impl Keeper {
         cx.set_timer(Timer::Keeper(id), at);
         match copy.watched {
             Some(_) if is_leaderless(cx, copy) => {
-                // A keeper that may have forgotten something gets it back from the new term.
-                let can_wait = copy.past == Past::Known
-                    && (copy.value()).is_some_and(|it| it.verdict.is_some() && !it.released);
-                if can_wait && !cx.begin_chore(Chore::Takeover(id)) {
+                if !cx.begin_chore(Chore::Takeover(id)) {
                     return false;
                 }
                 // In case the attempt comes to nothing.
@@ -121,9 +139,24 @@ impl Keeper {
     }
 }
 
+/// They are forgotten after a host timeout with none.
+fn takeovers(cx: &Context, copy: &RegisterCopy) -> u8 {
+    let (count, last) = copy.replaced;
+    let is_recent = cx.now() < u64::from(last) * SECOND + SECOND + cx.config().host_timeout;
+    if is_recent { count } else { 0 }
+}
+
+fn has_fallen_silent(cx: &Context, copy: &RegisterCopy, term: Ballot) -> bool {
+    let doublings = takeovers(cx, copy).checked_sub(FREE_TAKEOVERS);
+    let patiences = doublings.map_or(0, |it| (2 << it.min(8)).min(MOST_PATIENCES));
+    let least = (patiences * cx.link().patience()).min(cx.config().call_timeout / 3);
+    cx.link().is_suspect(term.host) && cx.link().silence(term.host) >= least
+}
+
 fn is_leaderless(cx: &Context, copy: &RegisterCopy) -> bool {
+    // A keeper that may have forgotten something gets it back from a new term.
     let wanted = copy.vacant || copy.past != Past::Known;
-    (copy.watched).is_some_and(|term| wanted || cx.link().is_suspect(term.host))
+    (copy.watched).is_some_and(|term| wanted || has_fallen_silent(cx, copy, term))
 }
 
 /// Restarts and silence are noticed per peer. This slow check catches whatever else ends a term.

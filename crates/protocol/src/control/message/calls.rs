@@ -32,7 +32,7 @@ pub struct Ask {
     /// Set if the answer is its client's, and so depends on whether the sources that it names are bound.
     #[n(6)]
     pub binding: Option<Binding>,
-    /// A member's steward, if that has only lately fallen silent to it. It may just be busy with a wide draft.
+    /// The caller's steward, if that has only lately fallen silent to it. It may just be busy.
     #[n(7)]
     pub hushed: Option<Ballot>,
     /// For a wait, how long its front has yet to wait, which then forgets it.

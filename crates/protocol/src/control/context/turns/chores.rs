@@ -23,9 +23,9 @@ pub enum Chore {
     Repair(CoflowId),
     /// A member tells its steward that this host leaves.
     Departure(Ticket),
-    /// A keeper takes over a coflow that has its verdict. A call on it does not wait for that.
+    /// A keeper takes over a coflow. A call on it does not wait for that.
     Takeover(CoflowId),
-    /// A member of such a coflow that has nothing to move asks for a steward.
+    /// A member that has nothing to move asks for a steward.
     Rejoin(Ticket),
 }
 

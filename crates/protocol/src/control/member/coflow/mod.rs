@@ -369,7 +369,7 @@ impl Member {
             self.tie
                 .postpone(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
-        let can_wait = || self.term().is_some() && self.is_decided() && self.is_idle();
+        let can_wait = || self.term().is_some() && self.is_idle();
         rejoin && !self.is_loan() && (!can_wait() || cx.begin_chore(Chore::Rejoin(self.ticket)))
     }
 
