@@ -1,6 +1,7 @@
 //! A steward works on a large coflow in steps, and acts on no half of a picture.
 
 use tagflow_protocol::control::Config;
+use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND};
 
@@ -147,4 +148,20 @@ fn a_reroute_of_one_source_is_charged_for_its_batch_alone() {
         let answer = cluster.finish(call);
         assert!(matches!(answer, Response::Status(_)), "{answer:?}");
     }
+}
+
+#[test]
+fn empty_batches_count_for_the_memory_that_they_take() {
+    let mut limits = Config::default();
+    limits.default_quota.bytes = Some(100_000);
+    let mut cluster = Cluster::with(3, limits);
+    let id = cluster.id();
+    cluster.ok(STEWARD, id, open());
+    let is_taken = |&number: &u32| {
+        let batch = Batch { groups: Vec::new() };
+        let answer = cluster.call(STEWARD, id, Call::Add { number, batch });
+        matches!(answer, Response::Status(_))
+    };
+    let taken = (0..1_000).take_while(is_taken).count();
+    assert!((200..400).contains(&taken), "{taken}");
 }

@@ -371,7 +371,7 @@ impl Keeper {
             Some(record) => Charge {
                 live: true,
                 unsure: is_voter && copy.past != Past::Known,
-                bytes: copy.log.bytes(),
+                bytes: copy.log.held_bytes(),
                 reading_bytes: copy.log.reading_bytes(),
                 ..Charge::record(Payer::of(&record.tenant))
             },

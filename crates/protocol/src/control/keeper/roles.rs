@@ -1,12 +1,15 @@
 //! Tells a host that drains which coflows name it as a sender.
 //!
-//! That is once in a boot, so a keeper keeps no index, and reads one group's logs for each question.
+//! That is once in a boot, so a keeper keeps no index, and reads one group's logs for each question. A log that would
+//! take long is said to name the host, and its steward finds out in steps.
 
 use super::Keeper;
-use crate::HostId;
 use crate::control::context::Context;
 use crate::control::message::{Message, RolesQuestion};
 use crate::control::record::Entry;
+use crate::{HostId, MILLISECOND, Nanos};
+
+const MOST_WORK: Nanos = 20 * MILLISECOND;
 
 /// An entry that cannot be read may name any host.
 fn names_sender(entry: &Entry, host: HostId) -> bool {
@@ -38,8 +41,7 @@ impl Keeper {
                 .filter_map(|(id, copy)| {
                     let mut entries = (0..copy.log.len()).map(|at| copy.log.get(at));
                     let ticket = copy.value()?.ticket;
-                    entries
-                        .any(|it| names_sender(it, from))
+                    (copy.log.work() > MOST_WORK || entries.any(|it| names_sender(it, from)))
                         .then_some((id, ticket))
                 });
             cx.send(from, Message::Roles(question, named.collect()));

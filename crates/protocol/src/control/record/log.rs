@@ -311,6 +311,10 @@ impl Entry {
 /// About the memory of an entry, beside its body.
 const ENTRY_BYTES: u64 = 200;
 
+/// The same for a batch or a reroute at a keeper, whose store indexes it too. The count of coflows covers the first few.
+const CALL_BYTES: u64 = 400;
+const FREE_CALLS: u32 = 64;
+
 /// A coflow's batches, reroutes and notes, in the order that they were added, and then its pages of sums.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
@@ -320,6 +324,8 @@ pub struct Log {
     bytes: usize,
     reading_bytes: u64,
     work: Nanos,
+    /// How many entries are no notes.
+    calls: u32,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
     /// Its record has gone back, so a drop may be one that the lost quorum overruled. Such a batch has no fate.
@@ -412,6 +418,17 @@ impl Log {
         self.bytes as u64
     }
 
+    /// What its manifests count for in a host's memory.
+    pub fn held_bytes(&self) -> u64 {
+        self.bytes() + CALL_BYTES * u64::from(self.calls.saturating_sub(FREE_CALLS))
+    }
+
+    pub fn held_bytes_with(&self, entry: &Entry) -> u64 {
+        self.held_bytes()
+            + entry.body.len() as u64
+            + CALL_BYTES * u64::from(self.calls >= FREE_CALLS)
+    }
+
     pub fn reading_bytes(&self) -> u64 {
         self.reading_bytes
     }
@@ -453,6 +470,7 @@ impl Log {
         self.bytes += entry.manifest_bytes();
         self.reading_bytes += entry.reading_bytes();
         self.work += entry.work();
+        self.calls += u32::from(!entry.is_note());
         self.entries.push((self.tip().after(&entry), entry));
     }
 
@@ -463,6 +481,7 @@ impl Log {
         self.bytes -= entry.manifest_bytes();
         self.reading_bytes -= entry.reading_bytes();
         self.work -= entry.work();
+        self.calls -= u32::from(!entry.is_note());
         self.expanded = (0, 0);
         Some(tip)
     }

@@ -68,6 +68,15 @@ impl Steward {
         Ok(())
     }
 
+    pub(super) fn send_enlistments(&mut self, cx: &mut Context) -> Result<(), Pause> {
+        match (&mut self.crew, &self.term.chosen.value) {
+            (Some(crew), Some(record)) if self.end.is_none() && !record.released => {
+                crew.send_enlistments(cx, &self.term.log, record)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn write_holdings(&mut self, holdings: Holdings) {
         let dropped = self
             .term

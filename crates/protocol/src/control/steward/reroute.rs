@@ -64,10 +64,11 @@ impl Steward {
             );
             return Err(Error::new(Code::TooLarge, message));
         }
-        check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
+        let held_bytes = log.held_bytes_with(&entry);
+        check_quota(cx, &record.tenant, self.holding, held_bytes)?;
         // A small one passes, as it may be all that can save the coflow.
         if record.is_limited && manifest_bytes - log.bytes() > SMALL_LOG_BYTES {
-            check_memory(cx, &record.tenant, self.holding, manifest_bytes)?;
+            check_memory(cx, &record.tenant, self.holding, held_bytes)?;
         }
         let (now, payer) = (cx.now(), Payer::of(&record.tenant));
         if !(cx.turns().0).may_reroute(now, payer, Check::most_bytes(log)) {

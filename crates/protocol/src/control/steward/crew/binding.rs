@@ -1,5 +1,7 @@
 //! Gets the sums that [answers wait for](crate::control::steward), and holds each source to the first that it had.
 
+use std::collections::BTreeSet;
+
 use super::sums::sum_of;
 use super::{Crew, Mark, MemberView};
 use crate::control::context::Context;
@@ -62,7 +64,12 @@ impl Crew {
             Some(at) if cx.now() < at && at < cx.now() + cx.link().patience() / 4 => return,
             _ => self.sum_at = Some(cx.now() + cx.link().patience() / 4),
         }
-        let received = gathering.received(self.members.iter().map(|it| it.summands()));
+        let batches = BTreeSet::from_iter(firsts.iter().map(|it| it.batch));
+        let lists = Vec::from_iter(self.members.iter().map(|member| {
+            let terms = member.summands().iter().copied();
+            Vec::from_iter(terms.filter(|it| batches.contains(&it.0.batch)))
+        }));
+        let received = gathering.received(lists.iter().map(Vec::as_slice));
         let sums =
             Vec::from_iter((firsts.iter()).filter_map(|&it| Some((it, sum_of(&received, it)?))));
         if sums.len() < firsts.len() {

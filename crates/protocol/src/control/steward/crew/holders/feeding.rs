@@ -4,20 +4,15 @@
 //! a request goes to each other holder in turn, which sends what it has and returns the rest, and last to
 //! the sources. Whenever a lot's holders change, those that lack flows are told to ask again.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
 use super::super::Crew;
 use super::gate::Place;
 use super::load_of;
 use super::plan::{Condition, Holder, Stock};
 use crate::control::context::Context;
-use crate::control::message::{Order, Share, Supply, ToMember, Wanted};
+use crate::control::message::{Supply, ToMember, Wanted};
 use crate::control::record::holdings::cut_off;
 use crate::control::record::{Log, Record};
-use crate::control::shares::routes::{Plans, Routed};
-use crate::control::shares::survey::Survey;
-use crate::control::shares::{self, Part, Targets};
+use crate::control::shares::Part;
 use crate::request::Verdict;
 use crate::transport::Stake;
 use crate::{FlowId, HostId, Run, Ticket};
@@ -293,50 +288,5 @@ impl Crew {
         (lot.cuts).push((supplier, to, cx.now() + 4 * cx.link().patience()));
         lot.roster.clear();
         holders.note_setback(cx, name, to, error.at(to));
-    }
-
-    /// Has a sender join a copy's ticket with the sources of these flows, aimed at its holder.
-    /// Then passes it the order to send them.
-    pub(in super::super) fn enlist(
-        &mut self,
-        cx: &mut Context,
-        (log, record): (&Log, &Record),
-        (sender, flows): (HostId, &[FlowId]),
-        (holder, ticket): (HostId, Ticket),
-        order: Order,
-    ) {
-        let Some(view) = self.holders_mut().view_mut(holder, ticket) else {
-            return;
-        };
-        let copy = view.copy;
-        view.helpers.extend((sender != holder).then_some(sender));
-        let plans = Plans::of(log, self.shared).unwrap_or_default();
-        let part = |number| {
-            let batch = Routed::of(log, self.shared, &plans, number)?;
-            let mut parts = shares::split(&mut Survey::new(None, None), number, batch, |it| {
-                it == sender
-            });
-            let mut part = Part {
-                batch: number,
-                sends: parts.remove(&sender)?.sends,
-                ..Part::default()
-            };
-            for sends in &mut part.sends {
-                let (hosts, loads) = (vec![holder; sends.targets.hosts.len()], Vec::new());
-                sends.targets = Arc::new(Targets { hosts, loads });
-            }
-            Some(part)
-        };
-        let batches = BTreeSet::from_iter(flows.iter().map(|it| it.batch));
-        let parts = batches.into_iter().filter_map(part).collect();
-        let share = Share { upto: 0, parts };
-        if sender == holder {
-            (self.holders_mut()).order(cx, sender, ticket, Order::Add(share));
-        } else {
-            let mut brief = self.brief_of(record, &copy);
-            (brief.again, brief.key) = (true, None);
-            cx.tell_member(sender, ticket, ToMember::Join(brief, share));
-        }
-        self.holders_mut().order(cx, sender, ticket, order);
     }
 }

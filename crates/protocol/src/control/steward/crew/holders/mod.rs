@@ -7,6 +7,7 @@
 mod briefing;
 mod choices;
 mod departures;
+mod enlisting;
 mod feeding;
 mod formers;
 mod gate;
@@ -23,6 +24,7 @@ mod standing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::departures::Leaver;
+use self::enlisting::Enlistment;
 pub use self::gate::{Clearance, List};
 use self::gate::{Gate, Place};
 pub use self::probes::Probing;
@@ -86,6 +88,8 @@ pub struct Holders {
     /// The lots that have a past.
     formers: BTreeSet<HostId>,
     gate: Gate,
+    /// None outlasts a round.
+    enlistments: Vec<Enlistment>,
     /// By the holder that lacks the flows, and whether it has asked.
     searches: BTreeMap<(HostId, Ticket, bool), Search>,
     proofs: BTreeMap<(HostId, Ticket), Proof>,
