@@ -8,4 +8,4 @@
 
 **Not fixed.** That rule keeps an overloaded cluster from taking live hosts for dead. The read ends with the right bytes.
 
-**Test.** `so_it_does_within_three_just_after_an_overload`, in `control/loans.rs`, is expected to fail.
+**Test.** `so_it_does_within_three_just_after_an_overload`, in `control/loans.rs`. It has passed since [slow hosts are sent less](../slow-hosts.md), with reads of 1.5 to 2.5 s.

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Needs a quiet machine
 """A burst of stages takes slow hosts about as long as the same stages do when they come a few at a time.
 
-20 senders share a tenth of a core, and 400 healthy hosts have the other cores. 200 small stages come at once,
-each at a host of its own choice. The control has ten under way at a time. With `--receivers` the slow hosts receive.
-With `--short-timeout` the host timeout is 15 s.
+20 senders share a tenth of a core, and 400 healthy hosts have the other cores. 200 small stages come ten at a time,
+each at a host of its own choice, and then 200 come at once. All must complete, the second lot within 1.2 times the
+time of the first. Two receivers of each stage are read back.
+
+With `--receivers` the slow hosts receive. With `--short-timeout` the host timeout is 15 s.
 """
 
 import asyncio
@@ -19,15 +20,15 @@ import time
 from collections import Counter
 
 from rig import finish, new_id
-from rigs.crowd import CONTROL, Fleet, code
+from rigs.crowd import Fleet, code
 
-HEALTHY, SLOW, STAGES, PATIENCE = range(400), range(400, 420), 200, 90
+HEALTHY, SLOW, STAGES, MARGIN = range(400), range(400, 420), 200, 1.2
 # It takes 9 ms of every 10 from one core, as a busy neighbour would.
 THIEF = """
 import os, sys, time
 os.sched_setaffinity(0, [int(sys.argv[1])])
 os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
-end = time.time() + 120
+end = time.time() + 600
 while (now := time.time()) < end:
     while time.time() < now + 0.009:
         pass
@@ -44,6 +45,42 @@ def sockets(c):
     return queued >> 20, sum(int(it[-1]) for it in rows)
 
 
+async def stage(c):
+    senders, receivers = SLOW, random.sample(HEALTHY, 2)
+    if "--receivers" in sys.argv:
+        senders, receivers = receivers, senders
+    manifest, rows = c.shuffle(senders, receivers, 1000, final=True)
+    url, front = "/v1/coflows/" + new_id(), random.choice(HEALTHY)
+    ends = {code(await c.decide(front, url, manifest, 1000))}
+    if ends == {"complete"}:
+        read = random.sample(range(len(receivers)), 2)
+        ends = {await c.verify(url, receivers[r], r, rows) for r in read}
+    await c.ask(front, "DELETE", url)
+    return ", ".join(ends)
+
+
+async def run(c, at_once, patience):
+    """How long the stages took, and how they ended."""
+    before = [await c.counters(it) for it in (SLOW, HEALTHY)]
+    gate, ends = asyncio.Semaphore(at_once), Counter()
+
+    async def take_turn():
+        async with gate:
+            ends.update([await stage(c)])
+
+    began = time.time()
+    tasks = [asyncio.create_task(take_turn()) for _ in range(STAGES)]
+    while tasks and time.time() < began + patience:
+        _, tasks = await asyncio.wait(tasks, timeout=10)
+        took, (queued, dropped) = time.time() - began, sockets(c)
+        print(f"{took:.0f} s: {dict(ends)}, {queued} MiB queued, {dropped} dropped")
+    for name, hosts, old in zip(("slow", "healthy"), (SLOW, HEALTHY), before):
+        new = await c.counters(hosts) - old
+        words = ("control", "handshakes", "coflows")
+        print(name, {k: v for k, v in new.items() if k.startswith(words)})
+    return took, dict(ends)
+
+
 async def main(c):
     # The slow hosts have all their sessions before the core is taken away.
     manifest = c.shuffle(SLOW, HEALTHY, 100)[0]
@@ -55,37 +92,15 @@ async def main(c):
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread), [last] if host in SLOW else others)
     os.sched_setaffinity(0, others)
-    before = [await c.counters(it) for it in (SLOW, HEALTHY)]
-    gate, ends = asyncio.Semaphore(10 if CONTROL else STAGES), Counter()
-
-    async def stage():
-        async with gate:
-            sides = [SLOW, random.sample(HEALTHY, 2)]
-            if "--receivers" in sys.argv:
-                sides.reverse()
-            manifest = c.shuffle(*sides, 1000, final=True)[0]
-            url, front = "/v1/coflows/" + new_id(), random.choice(HEALTHY)
-            end = code(await c.decide(front, url, manifest, 1000))
-            ends[end] += 1
-            await c.ask(front, "DELETE", url)
-
     thief = subprocess.Popen([sys.executable, "-c", THIEF, str(last)])  # noqa: ASYNC220
-    began, tasks = time.time(), [asyncio.create_task(stage()) for _ in range(STAGES)]
-    while tasks and time.time() < began + PATIENCE:
-        _, tasks = await asyncio.wait(tasks, timeout=10)
-        took, (queued, dropped) = time.time() - began, sockets(c)
-        print(f"{took:.0f} s: {dict(ends)}, {queued} MiB queued, {dropped} dropped")
+    usual, first = await run(c, 10, 250)
+    took, second = await run(c, STAGES, 1.5 * usual)
     assert thief.poll() is None, "the core was not taken"
     thief.kill()
-    left = STAGES - ends["complete"] - ends["overloaded"]
-    for name, hosts, old in zip(("slow", "healthy"), (SLOW, HEALTHY), before):
-        new = await c.counters(hosts) - old
-        words = ("control", "handshakes", "coflows", "storm")
-        print(name, {k: v for k, v in new.items() if k.startswith(words)})
     for daemon in c.daemons.values():
         daemon.kill()
-    return left == 0, (
-        f"after {took:.0f} s, {left} of {STAGES} stages had neither completed nor been refused"
+    return first == second == {"ok": STAGES} and took <= MARGIN * usual, (
+        f"ten at a time gave {first} in {usual:.0f} s, and all at once {second} in {took:.0f} s"
     )
 
 

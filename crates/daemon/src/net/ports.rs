@@ -1,10 +1,12 @@
-//! What all peers share of this host's ports: the budget for copies of retries, and when to take new ports.
+//! What all peers share of this host's ports: which retries get copies, and when to take new ports.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
+use rustc_hash::FxHashMap;
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
+use crate::latch::Latch;
 use crate::seal::way::{MESSAGE_PORTS, draw};
 
 /// Copies take at most one byte in so many of the link, over about a second. More would deepen an overload.
@@ -16,10 +18,15 @@ const SPELL: Nanos = 20 * MILLISECOND;
 /// Tracked connections outlive their ports by 30 s, so ports are replaced no more often than this.
 const RENEWAL_PAUSE: Nanos = 20 * SECOND;
 
-pub(super) struct Ports {
+/// A peer's word that it is behind holds for so long, unless it takes that back.
+const LATENESS: Nanos = 30 * SECOND;
+
+pub struct Ports {
     link_bytes_per_s: u64,
     copies_paid_at: AtomicU64,
     renewable_at: AtomicU64,
+    is_late_itself: AtomicBool,
+    late_until: Latch<FxHashMap<HostId, Nanos>>,
 }
 
 impl Ports {
@@ -28,12 +35,36 @@ impl Ports {
             link_bytes_per_s: link_bytes_per_s.max(1),
             copies_paid_at: AtomicU64::new(0),
             renewable_at: AtomicU64::new(0),
+            is_late_itself: AtomicBool::new(false),
+            late_until: Latch::default(),
         }
     }
 
     /// The listed port is taken more often, since a firewall may pass no other.
     pub fn for_handshake(now: Nanos) -> u8 {
         draw(now / SPELL, MESSAGE_PORTS + 2).saturating_sub(2)
+    }
+
+    /// Notes whether this host is behind, and each of the peers that it has just heard.
+    pub fn note_lateness(
+        &self,
+        now: Nanos,
+        own: bool,
+        heard: impl Iterator<Item = (HostId, bool)>,
+    ) {
+        self.is_late_itself.store(own, Relaxed);
+        let mut late_until = self.late_until.lock();
+        for (peer, is_late) in heard {
+            match is_late {
+                true => late_until.insert(peer, now + LATENESS),
+                false => late_until.remove(&peer),
+            };
+        }
+    }
+
+    /// Whether either end is behind. A queue is then the likely cause of a retry, and copies would lengthen it.
+    pub fn spares(&self, now: Nanos, peer: HostId) -> bool {
+        self.is_late_itself.load(Relaxed) || self.late_until.lock().get(&peer) > Some(&now)
     }
 
     pub fn affords_copy(&self, now: Nanos, bytes: usize) -> bool {

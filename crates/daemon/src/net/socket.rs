@@ -23,7 +23,7 @@ use super::{Route, steering};
 use crate::clock;
 use crate::config::{HostList, Link};
 use crate::latch::Latch;
-use crate::seal::way::MESSAGE_PORTS;
+use crate::seal::way::{LISTED_PORT, MESSAGE_PORTS, draw};
 use crate::seal::{Kind, STRIPES, Session};
 use crate::source::Wait;
 
@@ -159,7 +159,7 @@ pub struct Sockets {
     listening: Vec<Socket>,
     /// Send messages, as the first of those does.
     messaging: Vec<Socket>,
-    ports: Ports,
+    pub ports: Ports,
     /// The DSCP and ECN bits of messages and of data, and the buffer that each socket asks for.
     classes: [u8; 2],
     buffer_bytes: usize,
@@ -322,8 +322,14 @@ impl Sockets {
             way.retry(now);
             copies = way.copies(now);
         }
-        let usual = way.usual();
+        let (mut usual, is_in_vain) = (way.usual(), way.are_copies_in_vain());
         drop(way);
+        if is_retry && (is_in_vain || self.ports.spares(now, session.peer)) {
+            // It goes alone, and half of the time from the one port that a firewall is sure to pass.
+            let mut others = std::mem::take(&mut copies).into_iter().flatten();
+            let listed = others.find(|it| it.0 == LISTED_PORT && draw(now, 2) == 0);
+            usual = listed.unwrap_or(usual);
+        }
         let affords = |_: &_| (self.ports).affords_copy(now, message.len() + ENVELOPE_BYTES);
         // Each copy is sealed by itself, or the peer would take it for a replay.
         for (port, mark) in once(usual).chain(copies.into_iter().flatten().filter(affords)) {

@@ -16,6 +16,8 @@ const TRIALS: u8 = 3;
 const TRIAL_BITS: u8 = 2;
 /// Retries that are closer than this have one cause. It is under any timeout.
 const LEAST_TRIAL: Nanos = 5 * MILLISECOND;
+/// If so many retries with copies bring nothing from the peer, its queue is likelier to be the cause than a path.
+const COPIED_RETRIES: u8 = 2;
 
 /// Keeps repeats at even intervals from all taking one port.
 pub fn draw(number: u64, among: u8) -> u8 {
@@ -29,6 +31,8 @@ pub struct Way {
     /// The peer's last trial that came, and the last of this host's that it echoed.
     heard: u8,
     echoed: u8,
+    /// Since anything came from the peer.
+    retries: u8,
 }
 
 impl Default for Way {
@@ -39,6 +43,7 @@ impl Default for Way {
             next_trial_at: 0,
             heard: 0,
             echoed: 0,
+            retries: 0,
         }
     }
 }
@@ -51,6 +56,7 @@ impl Way {
 
     /// Begins a trial, on another port if the last was not heard.
     pub fn retry(&mut self, now: Nanos) {
+        self.retries = self.retries.saturating_add(1);
         if now < self.next_trial_at {
             return;
         } else if self.echoed != self.trial {
@@ -72,12 +78,16 @@ impl Way {
         [listed, Some(other)].map(|port| Some((port?, self.heard << TRIAL_BITS)))
     }
 
+    pub fn are_copies_in_vain(&self) -> bool {
+        self.retries > COPIED_RETRIES
+    }
+
     fn other_port(&self, now: Nanos) -> u8 {
         (self.port + 1 + draw(now, MESSAGE_PORTS - 1)) % MESSAGE_PORTS
     }
 
     pub(super) fn hear(&mut self, mark: u8) {
-        self.echoed = mark >> TRIAL_BITS;
+        (self.echoed, self.retries) = (mark >> TRIAL_BITS, 0);
         if mark & TRIALS > 0 {
             self.heard = mark & TRIALS;
         }

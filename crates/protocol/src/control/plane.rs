@@ -76,6 +76,15 @@ impl Plane {
         self.control.membership.is_in_touch(&self.control.cx)
     }
 
+    /// Whether this host's queues are long, and whether the peer last said that its own are.
+    pub fn is_queued_up(&self) -> bool {
+        self.control.cx.link().is_queued_up()
+    }
+
+    pub fn is_late(&self, peer: HostId) -> bool {
+        self.control.cx.link().is_late(peer)
+    }
+
     pub fn hears_no_neighbour(&self) -> bool {
         self.control.membership.hears_no_neighbour()
     }

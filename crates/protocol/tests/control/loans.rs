@@ -125,7 +125,6 @@ fn a_read_goes_on_from_the_other_copy_within_two_seconds() {
 
 /// Hosts that have had late answers count a silence more slowly, for a while after the overload has ended.
 #[test]
-#[should_panic(expected = "a known issue")]
 fn so_it_does_within_three_just_after_an_overload() {
     for relay_ms in [2, 5, 20] {
         let mut cluster = Cluster::new(8);
@@ -145,7 +144,7 @@ fn so_it_does_within_three_just_after_an_overload() {
         borrow(&mut cluster, host, id, 2);
         assert_eq!(read(&mut cluster, host, id), Ok(0));
         let took = cluster.now - start;
-        assert!(took < 3 * SECOND, "a known issue: {took} ns");
+        assert!(took < 3 * SECOND, "{took} ns");
     }
 }
 

@@ -9,6 +9,13 @@ use crate::HostId;
 const FEW: usize = 256;
 
 impl Chain {
+    /// Those that every active host has, if there are any.
+    pub fn common_companions(&self) -> Option<&[HostId]> {
+        [self.active(), self.stable()]
+            .into_iter()
+            .find(|it| it.len() <= FEW)
+    }
+
     /// In ascending order. The host itself may be among them.
     pub fn companions_of(&self, host: HostId) -> &[HostId] {
         let (active, stable) = (self.active(), self.stable());

@@ -206,7 +206,7 @@ impl Epochs for Context {
         let recorded = |group| self.chain.voters(group).map(|it| it.generation);
         (self.ahead).retain(|&group, voters| Some(voters.generation) > recorded(group));
         self.has_moved = true;
-        self.link.set_hosts(self.host, self.chain.active().into());
+        self.link.set_chain(self.host, &self.chain);
         self.contacts.clear();
     }
 

@@ -2,18 +2,21 @@
 //!
 //! Two live hosts that cannot hear each other would each take the other for dead, and take over its
 //! coflows in turn. So a repeat that goes unanswered is also sent through another host, and the
-//! answer comes back that way. Both ends then knock on the direct path until it works again.
+//! answer comes back that way. An end keeps to that way only if it has **brought news**: a peer that is merely
+//! slow gets the direct datagram first. Such an end knocks on the direct path until that works again.
 //!
 //! `journal/records-and-leases.md` has the measurements behind its numbers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Link;
+use super::{Link, Peer};
+use crate::control::chain::Chain;
 use crate::control::positional;
+use crate::ids::hash_host;
 use crate::io::kind;
 use crate::{HostId, Nanos};
 
@@ -32,6 +35,10 @@ const TICKS_IF_GONE: u32 = 4;
 const TICKS_PROVEN: u32 = 2;
 /// The most that are tried in a tick for all such peers together, on average.
 const TRIES_FOR_GONE: u32 = 16;
+/// Where hosts have no companions, so many relay to each one, which then needs few handshakes.
+const RELAYS_PER_HOST: usize = 8;
+/// While acknowledgements and messages wait, one datagram in so many is for a detour.
+const TURNS: u8 = 4;
 
 /// `listed` is whether the first host has the last in its host list.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -58,6 +65,11 @@ impl Hop {
 #[derive(Default)]
 pub struct Path {
     pub via: Option<HostId>,
+    /// The next datagram also goes this way, in case the peer has repeated itself for lack of answers.
+    reply_via: Option<HostId>,
+    knocked_at: Nanos,
+    /// The last repeat went only by a third host.
+    went_round: bool,
     /// For how long the direct path has been known not to work.
     pub cut_ticks: u32,
     /// At the last detour, one end did not list the other. A host list on its way is no cut.
@@ -73,17 +85,37 @@ pub struct Path {
 pub struct Detours {
     own: HostId,
     hosts: Arc<[HostId]>,
+    /// The companions of all hosts, or else the stable ones.
+    relays: Arc<[HostId]>,
+    are_companions: bool,
     /// Peers that answered directly at the last tick.
     sound: Vec<HostId>,
     /// How many had then been silent for a whole tick.
     silent: u32,
     ticks: u64,
-    pub queue: VecDeque<(HostId, Vec<u8>)>,
+    queue: VecDeque<(HostId, Vec<u8>)>,
+    /// One knock or answer stands for all that a peer is owed.
+    knocks: BTreeSet<HostId>,
+    answers: BTreeSet<HostId>,
+    turn: u8,
 }
 
 impl Detours {
     fn lists(&self, host: HostId) -> bool {
         self.hosts.binary_search(&host).is_ok()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.queue.is_empty() && self.knocks.is_empty() && self.answers.is_empty())
+    }
+
+    pub fn poll(&mut self, others_wait: bool) -> Option<(HostId, Vec<u8>)> {
+        self.turn = (self.turn + 1) % TURNS * u8::from(others_wait && self.has_work());
+        (self.turn == 0).then_some(())?;
+        let bare = |to: Option<HostId>, hop: Hop| Some((to?, hop.before(&[])));
+        (bare(self.answers.pop_first(), Hop::Answer))
+            .or_else(|| bare(self.knocks.pop_first(), Hop::Knock))
+            .or_else(|| self.queue.pop_front())
     }
 
     fn push(&mut self, to: HostId, hop: Hop, datagram: &[u8]) {
@@ -94,13 +126,26 @@ impl Detours {
 }
 
 impl Link {
+    pub fn set_chain(&mut self, own: HostId, chain: &Chain) {
+        self.set_hosts(own, chain.active().into());
+        let common = chain.common_companions();
+        self.detours.are_companions = common.is_some();
+        self.detours.relays = common.unwrap_or(chain.stable()).into();
+    }
+
     pub fn set_hosts(&mut self, own: HostId, hosts: Arc<[HostId]>) {
         (self.detours.own, self.detours.hosts) = (own, hosts);
     }
 
-    pub(super) fn knock_if_detoured(&mut self, host: HostId) {
-        if (self.peers.get(&host)).is_some_and(|peer| peer.path.via.is_some()) {
-            self.detours.push(host, Hop::Knock, &[]);
+    /// A peer that is behind has had no time to answer the last knock.
+    pub(super) fn knock_if_detoured(&mut self, now: Nanos, host: HostId) {
+        if let Some(peer) = self.peers.get_mut(&host)
+            && peer.path.via.is_some()
+            && !(peer.lateness.is_behind(now)
+                && now < peer.path.knocked_at + peer.lateness.told / 2)
+        {
+            peer.path.knocked_at = now;
+            self.detours.knocks.insert(host);
         }
     }
 
@@ -118,19 +163,24 @@ impl Link {
                     .push(host, Hop::From { host: by, listed }, rest)
             }
             Hop::From { host, listed } if host != self.detours.own => {
+                let state = |it: &Peer| (it.boot, it.inbound.expected, it.outbound.acked);
+                let before = self.peers.get(&host).map(state);
                 let reading = self.take(now, host, rest)?;
-                let path = &mut self.peers.get_mut(&host)?.path;
+                let peer = self.peers.get_mut(&host)?;
+                let (is_news, path) = (before != Some(state(peer)), &mut peer.path);
                 path.awaits_list = !listed || !self.detours.lists(host);
                 if path.awaits_list {
                     path.cut_ticks = 0;
                 }
-                if path.proven == 0 && path.via.replace(by).is_none() {
-                    self.detours.push(host, Hop::Knock, &[]);
+                if path.proven > 0 || !(is_news || path.via.is_some()) {
+                    path.reply_via = super::has_segment(rest).then_some(by).or(path.reply_via);
+                } else if path.via.replace(by).is_none() {
+                    self.knock_if_detoured(now, host);
                 }
                 return Some(reading);
             }
             Hop::From { .. } => {}
-            Hop::Knock => self.detours.push(by, Hop::Answer, &[]),
+            Hop::Knock => _ = self.detours.answers.insert(by),
             Hop::Answer => {
                 self.peers.get_mut(&by)?.path = Path {
                     proven: TICKS_PROVEN,
@@ -149,26 +199,35 @@ impl Link {
         bytes: Vec<u8>,
         repeat: bool,
     ) -> (HostId, Vec<u8>) {
-        let listed = || self.detours.lists(host);
+        let path = &mut self.peers.get_mut(&host).expect("it has a datagram").path;
+        let reply_via = path.reply_via.take();
+        let went_round = repeat && std::mem::take(&mut path.went_round);
         let (peer, gone) = (&self.peers[&host], self.is_gone(host));
         let (via, tries) = (peer.path.via, peer.path.tries);
-        let due = repeat && peer.path.rest == 0 && peer.path.proven == 0;
+        let due = repeat && !went_round && peer.path.rest == 0 && peer.path.proven == 0;
         // Under strain, a few repeats are no sign of a cut.
-        let missed = peer.retries >= REPEATS_BEFORE && !self.is_strained();
+        let were_held = peer.retries >= REPEATS_BEFORE - 1 && now >= peer.moved_at + self.tick;
+        let missed = (peer.retries >= REPEATS_BEFORE || were_held) && !self.is_strained();
         let due = due && (missed || peer.silent >= 2) && !self.is_behind(now, host);
-        if via.is_none() && !due {
+        if via.is_none() && reply_via.is_none() && !due {
             return (host, bytes);
         }
         let hop = Hop::To {
             host,
-            listed: listed(),
+            listed: self.detours.lists(host),
         };
+        if let Some(other) = reply_via.filter(|_| via.is_none()) {
+            self.detours.push(other, hop, &bytes);
+        }
         if due && let Some(peer) = self.peers.get_mut(&host) {
             let long_rest = TICKS_IF_GONE.max(self.detours.silent / TRIES_FOR_GONE);
             peer.path.rest = if gone { long_rest } else { 1 };
             peer.path.tries = tries.wrapping_add(1);
             if let Some(other) = self.third_host(host, tries.is_multiple_of(2)) {
-                if self.peers[&host].is_forlorn() {
+                // By now a queue is likelier than loss, so repeats take the two ways in turn.
+                let is_long = |peer: &&mut Peer| peer.silent > 2 && via.is_none();
+                if let Some(peer) = self.peers.get_mut(&host).filter(is_long) {
+                    peer.path.went_round = true;
                     return (other, hop.before(&bytes));
                 }
                 self.detours.push(other, hop, &bytes);
@@ -177,7 +236,7 @@ impl Link {
         // Repeats show that the detour may have failed too. That causes strain, which puts off the
         // tick, so the knock must not wait for one.
         if via.is_some() && self.is_strained() && (repeat || self.peers[&host].got_repeat) {
-            self.detours.push(host, Hop::Knock, &[]);
+            self.knock_if_detoured(now, host);
         }
         match via {
             Some(via) => (via, hop.before(&bytes)),
@@ -185,25 +244,37 @@ impl Link {
         }
     }
 
-    /// A peer that is `known` to answer costs no handshake, but may be cut off in the same way. The
-    /// choice changes with each tick, so that a host with many silent peers troubles few others.
+    /// One that is likely to have a session with `to`, since a handshake costs a slow host more than many datagrams.
+    /// After a long silence any will do. A peer that is `known` to answer costs this host none either, but may be
+    /// cut off in the same way. The choice changes with each tick, so that a host with many silent peers troubles few others.
     fn third_host(&self, to: HostId, known: bool) -> Option<HostId> {
         let all = &self.detours;
         let usable = |&host: &HostId| {
             let direct = self.peers.get(&host).is_none_or(|p| p.path.via.is_none());
-            host != to && host != all.own && direct && !self.is_suspect(host)
+            host != to && host != all.own && direct && !self.is_suspect(host) && !self.is_late(host)
         };
         let draw = xxh3_64_with_seed(&self.boot, all.ticks) as usize;
-        let among = |hosts: &[HostId]| {
+        let among = |hosts: &[HostId], wanted: &dyn Fn(&HostId) -> bool| {
             let (before, after) = hosts.split_at(draw.checked_rem(hosts.len())?);
-            after.iter().chain(before).copied().find(usable)
+            let mut all = after.iter().chain(before).copied();
+            all.find(|host| wanted(host) && usable(host))
         };
-        let sound = known.then(|| among(&all.sound)).flatten();
-        sound.or_else(|| among(&all.hosts))
+        let relays = match all.relays.len().checked_sub(RELAYS_PER_HOST) {
+            Some(last) if !all.are_companions => {
+                &all.relays[hash_host(to, 0) as usize % (last + 1)..][..RELAYS_PER_HOST]
+            }
+            _ => &all.relays,
+        };
+        let is_any_good = self.silence(to) >= self.host_timeout() / 4;
+        let is_good = |host: &HostId| is_any_good || relays.binary_search(host).is_ok();
+        (known.then(|| among(&all.sound, &is_good)).flatten())
+            .or_else(|| among(relays, &|_| !is_any_good))
+            .or_else(|| among(&all.hosts, &|_| true))
     }
 
     pub(super) fn tick_paths(&mut self, now: Nanos) {
         let all = &mut self.detours;
+        let mut detoured = Vec::new();
         all.ticks += 1;
         (all.sound, all.silent) = (Vec::new(), 0);
         for (&host, peer) in &mut self.peers {
@@ -211,13 +282,14 @@ impl Link {
             peer.path.rest = peer.path.rest.saturating_sub(1);
             peer.path.proven = peer.path.proven.saturating_sub(1);
             if peer.path.via.is_some() {
-                let is_cut = !peer.path.awaits_list && peer.excused_until <= now;
+                let is_cut = !peer.path.awaits_list && !peer.lateness.is_behind(now);
                 peer.path.cut_ticks = peer.path.cut_ticks.saturating_add(is_cut.into());
-                all.push(host, Hop::Knock, &[]);
-            } else if peer.boot.is_some() && peer.retries == 0 {
+                detoured.push(host);
+            } else if peer.boot.is_some() && peer.misses == 0 && peer.lateness.told == 0 {
                 all.sound.push(host);
             }
         }
+        (detoured.into_iter()).for_each(|host| self.knock_if_detoured(now, host));
     }
 }
 

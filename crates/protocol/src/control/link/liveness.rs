@@ -80,7 +80,7 @@ impl Link {
 
     /// For how long the peer has left something unacknowledged, to within a tick. Under strain
     /// this runs slower than the clock.
-    fn unanswered(&self, host: HostId) -> Nanos {
+    pub(super) fn unanswered(&self, host: HostId) -> Nanos {
         let ticks = self.peers.get(&host).map_or(0, |peer| peer.silent);
         u64::from(ticks.saturating_sub(1)) * self.tick
     }
@@ -93,7 +93,7 @@ impl Link {
 
     /// Whether the peer runs, by its own recent word, and answers late for lack of time.
     pub fn is_behind(&self, now: Nanos, host: HostId) -> bool {
-        (self.peers.get(&host)).is_some_and(|peer| now < peer.excused_until)
+        (self.peers.get(&host)).is_some_and(|peer| peer.lateness.is_behind(now))
     }
 
     pub fn is_suspect(&self, host: HostId) -> bool {
@@ -151,7 +151,7 @@ impl Link {
 
     /// Whether the peer has missed a few repeats. That is reason to ask another, not to blame it.
     pub fn is_doubtful(&self, host: HostId) -> bool {
-        self.peers.get(&host).is_some_and(|peer| peer.retries >= 2)
+        self.peers.get(&host).is_some_and(|peer| peer.misses >= 2)
     }
 
     /// For how long the peer has had bytes to acknowledge, and has acknowledged none. A backlog that
@@ -207,9 +207,15 @@ impl Link {
 
     pub fn probe(&mut self, now: Nanos, host: HostId) {
         self.insist(now, host);
-        self.peer(now, host).held_until = None;
+        self.keep_asking(now, host);
+    }
+
+    /// A probe that is no reason to hurry a repeat.
+    fn keep_asking(&mut self, now: Nanos, host: HostId) {
+        let peer = self.peer(now, host);
+        (peer.is_casual, peer.held_until) = (false, None);
         if self.peer(now, host).outbound.len() == 0 {
-            self.send(now, host, PROBE);
+            self.queue(now, host, PROBE, None);
         }
         // A link that is made again may begin with news of a gap, which then serves as the probe.
         self.schedule(now, host);
@@ -218,14 +224,23 @@ impl Link {
     /// Probes a peer that has left flows unanswered. An [`Event::Heard`] follows when a datagram comes
     /// straight from it, unless the link is forgotten first.
     pub fn listen_for(&mut self, now: Nanos, host: HostId) {
-        self.peer(now, host).awaited = true;
-        self.probe(now, host);
-        self.knock_if_detoured(host);
+        self.peer(now, host).awaited.get_or_insert(now);
+        self.keep_asking(now, host);
+        self.knock_if_detoured(now, host);
     }
 
-    pub(super) fn on_direct(&mut self, from: HostId) {
-        let peer = self.peers.get_mut(&from);
-        if peer.is_some_and(|peer| std::mem::take(&mut peer.awaited)) {
+    /// The flows' last question may still be in the queue of a peer that is behind.
+    pub(super) fn on_direct(&mut self, now: Nanos, from: HostId) {
+        let Some(Peer {
+            awaited, lateness, ..
+        }) = self.peers.get_mut(&from)
+        else {
+            return;
+        };
+        if awaited
+            .take_if(|since| *since + lateness.told <= now)
+            .is_some()
+        {
             self.events.push_back(Event::Heard(from));
         }
     }
@@ -251,6 +266,7 @@ impl Link {
     /// A silent peer that is heard from is alive, and its answer is late. When nearly everything is
     /// lost, this is the only sign of overload.
     pub(super) fn on_heard(&mut self, now: Nanos, from: HostId) {
+        let may_repeat = !self.is_late(from) || self.held_until(now, from) <= now;
         let Some(peer) = self.peers.get_mut(&from) else {
             return;
         };
@@ -261,7 +277,7 @@ impl Link {
         // A repeat that rides on the acknowledgement costs no datagram. Under strain, the ticks of
         // silence are as slow to come as the next repeat.
         let is_put_off = self.strained_tick > self.tick && peer.retries > EAGER_REPEATS;
-        if peer.ack_at.is_some() && (is_silent || is_put_off) {
+        if peer.ack_at.is_some() && (is_silent || is_put_off) && may_repeat {
             peer.outbound.rewind();
         }
     }
@@ -294,7 +310,8 @@ impl Link {
         }
         self.review_at = (!self.peers.is_empty()).then_some(now + self.tick);
         let lingers = |peer: &Peer| {
-            peer.watchers == [0; 3] && peer.outbound.len() == 0 && peer.path.via.is_none()
+            let owes_nothing = peer.outbound.len() == 0 && peer.lateness.said < 2 * self.tick;
+            peer.watchers == [0; 3] && owes_nothing && peer.path.via.is_none()
         };
         self.resting = !self.is_strained() && self.peers.values().all(lingers);
     }
@@ -304,9 +321,14 @@ impl Link {
         let queue_time = self.pace.queue_time();
         let excess = self.strain.delay(now).saturating_sub(queue_time);
         let before = std::mem::replace(&mut self.strained_tick, self.tick.max(2 * excess));
+        let queued_tick = 2 * self.queues.delay(now).saturating_sub(queue_time);
+        self.queued_tick = match queued_tick.min(self.strained_tick) {
+            tick if tick > self.tick => tick,
+            _ => 0,
+        };
         if self.is_strained() {
             // The end of a partition also brings late answers. Asking again tells the two apart.
-            for host in self.strain.later_than(now, queue_time + self.tick / 2) {
+            for host in self.strain.to_ask_again(now, queue_time + self.tick / 2) {
                 self.probe(now, host);
             }
         }
@@ -324,22 +346,30 @@ impl Link {
 
     fn on_tick(&mut self, now: Nanos) {
         let (mut quiet, mut longest_silence) = (Vec::new(), (0, 0));
+        let stretch = self.stretcher();
         self.peers.retain(|&host, peer| {
             peer.idle = peer.idle.saturating_add(1);
             peer.unconfirmed = peer.unconfirmed.saturating_add(1);
             peer.silent = peer.silent.saturating_add(peer.outbound.in_flight().into());
-            let unexcused = peer.outbound.in_flight() && peer.excused_until <= now;
+            let unexcused = peer.outbound.in_flight() && !peer.lateness.is_behind(now);
             peer.unexcused = peer.unexcused.saturating_add(unexcused.into());
             if let Some(kind) = peer.watchers.iter().position(|&count| count > 0) {
                 // Hearing a peer does not show that it hears us, so it only defers the probe.
-                if peer.idle >= PROBE_TICKS[kind] || peer.unconfirmed >= 2 * PROBE_TICKS[kind] {
+                let ticks = match kind == Watch::Loose as usize {
+                    true => stretch(PROBE_TICKS[kind], &peer.lateness),
+                    false => PROBE_TICKS[kind],
+                };
+                if peer.idle >= ticks || peer.unconfirmed >= 2 * ticks {
                     quiet.push(host);
                 }
                 longest_silence = longest_silence.max((peer.silent, host));
                 return true;
             }
             // A detour takes time to find, and flows fail by how long it has been needed.
-            let linger = peer.path.via.map_or(LINGER_TICKS, |_| self.forget_ticks);
+            let linger = peer
+                .path
+                .via
+                .map_or(stretch(LINGER_TICKS, &peer.lateness), |_| self.forget_ticks);
             let done = peer.outbound.len() == 0 && peer.idle > linger;
             let is_futile = peer.is_casual && peer.silent.min(peer.idle) > CASUAL_TICKS;
             let keep = !done && !is_futile && peer.silent <= self.forget_ticks;
@@ -361,7 +391,10 @@ impl Link {
             .filter(|&host| self.is_suspect(host));
         self.suspects = suspects.take(MOST_RUMOURS).collect();
         self.tick_paths(now);
-        quiet.into_iter().for_each(|host| self.probe(now, host));
+        self.retract_excuses(now);
+        quiet
+            .into_iter()
+            .for_each(|host| self.keep_asking(now, host));
         if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {
             self.events.push_back(Event::Silence);
         }
@@ -411,7 +444,7 @@ fn a_casual_message_to_a_peer_that_was_given_up_on_is_repeated_once() {
         }
         sent
     };
-    assert!(sent_in(0, false)[0] > 8);
+    assert!(sent_in(0, false).iter().sum::<u32>() > 8);
     assert_eq!(sent_in(30 * SECOND, false), [1, 1]);
     sent_in(60 * SECOND, true);
 }

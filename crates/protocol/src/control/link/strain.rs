@@ -55,10 +55,14 @@ impl Strain {
         waits.get(rank).copied().unwrap_or(0)
     }
 
-    /// The peers whose latest answers took longer than `limit`.
-    pub fn later_than(&self, now: Nanos, limit: Nanos) -> Vec<HostId> {
+    /// Some of the peers whose latest answers took longer than `limit`, to ask again. While the last answer of all
+    /// is one of those, that alone, or the questions would keep a slow host behind.
+    pub fn to_ask_again(&self, now: Nanos, limit: Nanos) -> Vec<HostId> {
         let late = self.fresh(now).filter(|answer| answer.wait > limit);
-        late.map(|answer| answer.from).collect()
+        match self.answers.back() {
+            Some(last) if last.wait > limit => vec![last.from],
+            _ => late.map(|answer| answer.from).collect(),
+        }
     }
 
     fn fresh(&self, now: Nanos) -> impl Iterator<Item = &Answer> {

@@ -16,7 +16,7 @@ pub struct Outbound {
     /// Where each kept message ends.
     ends: VecDeque<u64>,
     pub base: u64,
-    acked: u64,
+    pub acked: u64,
     next: u64,
     /// The end of all that was ever sent.
     sent: u64,
@@ -122,6 +122,10 @@ pub struct Inbound {
 }
 
 impl Inbound {
+    pub fn has_gap(&self) -> bool {
+        !self.early.is_empty()
+    }
+
     /// What the peer's clock reads now, after a datagram with this reading. One that fills a gap may be older
     /// than the messages that it lets through.
     pub fn peers_reading(&mut self, now: Nanos, mut reading: u32) -> u32 {

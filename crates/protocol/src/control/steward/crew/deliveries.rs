@@ -52,6 +52,7 @@ impl Crew {
             let last = self.rounds.get(&member.host).filter(|_| !at_once);
             !member.has_sent()
                 && cx.link().is_suspect(member.host)
+                && (at_once || !cx.link().is_behind(cx.now(), member.host))
                 && last.is_none_or(|round| {
                     round.again_at <= cx.now()
                         || round.unasked().any(|it| !cx.link().is_suspect(it))
