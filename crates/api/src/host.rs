@@ -25,6 +25,8 @@ pub struct HostInfo {
     pub policy: String,
     pub link_bytes_per_s: u64,
     pub datagram_bytes: u32,
+    /// A host that moves off takes a coflow's batches until it has had none for a quarter of this.
+    pub host_timeout_ms: u64,
     /// The directories that the caller's sources must be under.
     pub roots: Vec<String>,
     /// The host takes part in no new coflow.

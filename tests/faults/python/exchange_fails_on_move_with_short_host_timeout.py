@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """clients/python/README.md: later maps leave out a receiver "once it moves its flows off".
 
 Steps: `limits.host_timeout_ms` is 8 s, so a host that moves off takes no batch after a gap of 2 s. Host 1 only receives.
-It is drained with `--move`, and maps come every 4 s, which is under the client's fixed `_SURE_SECONDS`.
+It is drained with `--move`, and maps come every 4 s.
 Expected: the shuffle completes.
 With --control the host timeout is the default.
 """

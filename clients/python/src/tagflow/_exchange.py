@@ -384,12 +384,12 @@ class Exchange:
         self, map: int, sender: Sender, sizes: list[int], deadline: Deadline
     ) -> None:
         """Gives the partitions of hosts that have left the cluster, or may refuse them for a drain, to the others."""
-        client = self._client
+        client, spool = self._client, self._find_spool(deadline)
         while True:
             hosts = list(self.hosts)
             named = {*hosts, sender.host}
             here, began = sender.host, time.monotonic()
-            unfit = _trial.unfit_strangers(client, self.coflow, here, named, deadline)
+            unfit = _trial.unfit_strangers(client, self.coflow, spool, named, deadline)
             if here in unfit:
                 message = f"host {here} is draining, so write the map on another"
                 raise DrainingError(Problem(DrainingError.code, message, here))

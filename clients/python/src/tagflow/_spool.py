@@ -36,6 +36,7 @@ class Spool:
     def __init__(self, client: Client, parent: Path | None, timeout: float) -> None:
         about = client.host(timeout=timeout)
         self.host: int = about["host"]
+        self.host_timeout: float = about.get("host_timeout_ms", 0) / 1000
         if not (parent or about["roots"]):
             message = f"host {self.host} has no root to keep a shuffle's files in"
             raise SourceForbiddenError(

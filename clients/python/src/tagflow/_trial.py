@@ -11,11 +11,12 @@ from ._client import Client
 from ._deadline import Deadline
 from ._errors import RefusedError
 from ._refusals import DrainingError, OverloadedError, OverQuotaError
+from ._spool import Spool
 from ._types import Flow, Status
 
 _NO_BATCH = 2**32 - 1
-# A host that moves off takes batches until it has had none for a quarter of the host timeout, by default 15 s.
-_SURE_SECONDS = 5.0
+# A host that moves off takes batches until it has had none for a quarter of the host timeout. This is a third of that.
+_SURE_SHARE = 1 / 12
 
 
 def ask(
@@ -60,12 +61,13 @@ def silent_hosts(status: Status) -> set[int]:
 
 
 def unfit_strangers(
-    client: Client, coflow: str, sender: int, hosts: set[int], deadline: Deadline
+    client: Client, coflow: str, here: Spool, hosts: set[int], deadline: Deadline
 ) -> set[int]:
     """Some of these hosts that may refuse the coflow for a drain. One that is silent may return with one."""
-    seen = _seen(coflow)
+    seen, sender = _seen(coflow), here.host
     known, silent = seen.members, seen.silent
-    if time.monotonic() - seen.last_batch > _SURE_SECONDS and isinstance(
+    gap = time.monotonic() - seen.last_batch
+    if gap > here.host_timeout * _SURE_SHARE and isinstance(
         ask(client, coflow, hosts, 0, deadline), RefusedError
     ):
         _learn_members(client, coflow, deadline)

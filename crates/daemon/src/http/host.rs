@@ -61,6 +61,7 @@ pub async fn host(
         policy: config.link.policy.to_string(),
         link_bytes_per_s: config.link.bytes_per_s(),
         datagram_bytes: config.link.datagram_bytes,
+        host_timeout_ms: config.limits.host_timeout_ms,
         roots: own_roots
             .unwrap_or(&config.roots)
             .iter()
