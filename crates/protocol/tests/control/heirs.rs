@@ -192,3 +192,26 @@ fn a_stand_in_may_send_other_bytes_for_a_flow_that_has_been_moved() {
         Some(Verdict::Complete)
     );
 }
+
+#[test]
+fn no_verdict_waits_for_a_drained_receiver_that_was_the_steward_too() {
+    for sends in [false, true] {
+        let mut cluster = Cluster::new(12);
+        let id = opened(&mut cluster, 2);
+        if sends {
+            add(&mut cluster, id, 1, 2, 3);
+        }
+        leave_for_good(&mut cluster, 2);
+        let start = cluster.now;
+        cluster.ok(11, id, Call::Seal);
+        assert_eq!(
+            cluster.ok(11, id, Call::Wait).verdict,
+            Some(Verdict::Complete)
+        );
+        assert!(
+            cluster.now - start < 5 * SECOND,
+            "{} ns",
+            cluster.now - start
+        );
+    }
+}

@@ -11,13 +11,14 @@
 use std::collections::BTreeSet;
 
 use super::super::Crew;
+use super::super::receipts::Speaker;
 use super::gate::Cover;
 use super::plan::{Condition, Holder};
 use super::review::{Outlook, Review};
 use super::{CopyView, Lot};
 use crate::control::context::Context;
 use crate::control::message::Order;
-use crate::control::record::Record;
+use crate::control::record::{Log, Record};
 use crate::control::shares::Part;
 use crate::{HostId, Run};
 
@@ -74,6 +75,15 @@ impl Crew {
         lot.copies.iter().any(has_all)
             && member.seems_finished()
             && !(member.is_questioned && flows.any(|it| self.is_reopened(it)))
+    }
+
+    /// Receipts are otherwise left until the host timeout, so that a client can reroute a dead receiver. A drained one
+    /// needs no reroute, and never answers a later steward.
+    pub(super) fn recall_donors(&mut self, cx: &Context, log: &Log) {
+        let unheard = (self.members.doubted(cx)).filter(|it| it.speaker == Speaker::Unheard);
+        if unheard.map(|it| self.has_heir(cx, it.host)).min() == Some(true) {
+            self.recall_receipts(cx, log);
+        }
     }
 
     /// Whether all of a lot has been handed over to a host that may send it back.

@@ -431,6 +431,9 @@ impl Crew {
         if has_leaver {
             self.follow_departures(cx, log, record);
         }
+        if record.hands_over() && record.verdict.is_none() {
+            self.recall_donors(cx, log);
+        }
         self.holders_mut().gate.forget_given_up(cx);
         self.tend_formers(cx, log, record);
         let holders = self.holders_mut();
