@@ -165,3 +165,27 @@ fn empty_batches_count_for_the_memory_that_they_take() {
     let taken = (0..1_000).take_while(is_taken).count();
     assert!((200..400).contains(&taken), "{taken}");
 }
+
+#[test]
+fn a_steward_that_is_always_at_work_blames_a_dead_member_in_time() {
+    let limits = Config {
+        host_timeout: 2 * SECOND,
+        ..tiny_steps()
+    };
+    let (mut cluster, id) = filled(limits, 0, 0);
+    cluster.kill(3);
+    let (number, batch) = (0, shuffle(&[1], &[3]));
+    cluster.ok_unbound(STEWARD, id, Call::Add { number, batch });
+    // More calls are always waiting than one round has answered.
+    let (until, mut calls, mut number) = (cluster.now + 5 * SECOND / 2, Vec::new(), 0);
+    while cluster.now < until && cluster.total(|it| it.failed) == 0 {
+        calls.retain(|&call| cluster.take_reply(call).is_none());
+        if calls.len() < 50 {
+            number += 1;
+            let batch = Batch { groups: Vec::new() };
+            calls.push(cluster.start(STEWARD, id, Call::Add { number, batch }));
+        }
+        cluster.sleep(MILLISECOND / 2);
+    }
+    assert_eq!(cluster.total(|it| it.failed), 1);
+}

@@ -23,6 +23,8 @@ pub(super) enum Input {
 pub struct Paused {
     waiting: Vec<Input>,
     has_turn: bool,
+    /// A tick has found some member silent. A steward that is always at work must still blame it.
+    has_missed_tick: bool,
     /// When to tell its callers not to give up.
     remind_at: Nanos,
 }
@@ -31,6 +33,14 @@ impl Steward {
     pub fn take_step(&mut self) {
         if let Some(paused) = &mut self.paused {
             paused.has_turn = true;
+        }
+    }
+
+    /// At each tick of the link while a member is suspect.
+    pub fn take_tick(&mut self, cx: &mut Context) {
+        match &mut self.paused {
+            Some(paused) => paused.has_missed_tick = true,
+            None => self.on_silence(cx),
         }
     }
 
@@ -64,6 +74,9 @@ impl Steward {
                     Input::Present(from, term, uptime) => self.on_present(cx, from, term, uptime),
                 }
             }
+            if paused.has_missed_tick && self.end.is_none() && self.awaits_suspect(cx) {
+                self.on_silence(cx);
+            }
         }
     }
 
@@ -73,6 +86,7 @@ impl Steward {
             Box::new(Paused {
                 waiting: Vec::new(),
                 has_turn: false,
+                has_missed_tick: false,
                 remind_at: next,
             })
         });
