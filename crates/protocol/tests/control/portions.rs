@@ -3,9 +3,11 @@
 use tagflow_protocol::control::{Config, Quota};
 use tagflow_protocol::manifest::{Batch, Source};
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
-use tagflow_protocol::{CoflowId, MILLISECOND, SECOND};
+use tagflow_protocol::transport::{self, Policy};
+use tagflow_protocol::{CoflowId, FlowKey, MILLISECOND, SECOND};
 
 use crate::cluster::*;
+use crate::holders::{start_moving, unmoved};
 
 fn shared(limits: Config) -> Cluster {
     let quotas = ["hog", "other"].map(|name| (name.into(), Default::default()));
@@ -264,5 +266,87 @@ fn of_a_receiver_that_first_hears_from_a_second_steward() {
         assert_eq!(cluster.stored_bytes(2), 10 * most * FLOW_BYTES);
         cluster.caller.is_independent = false;
         serves_another_tenant(&mut cluster);
+    }
+}
+
+#[test]
+fn of_a_receiver_that_was_down_while_batches_were_added() {
+    for is_independent in [false, true] {
+        let mut cluster = with_hogs_quota(Quota::default());
+        cluster.caller.is_independent = is_independent;
+        let add = |number, flows| {
+            let batch = shuffle(&vec![3; flows], &[2]);
+            Call::Add { number, batch }
+        };
+        let ids = [(); 9].map(|()| {
+            let id = cluster.id();
+            cluster.ok(4, id, open());
+            cluster.ok(4, id, add(0, 1));
+            id
+        });
+        cluster.sleep(SECOND);
+        cluster.kill(2);
+        ids.iter()
+            .for_each(|&id| _ = cluster.ok_unbound(4, id, add(1, 10)));
+        cluster.boot(2);
+        for id in ids {
+            cluster.call(0, id, Call::Seal);
+            cluster.ok(0, id, Call::Wait);
+        }
+        assert_eq!(cluster.stored_bytes(2), 79 * FLOW_BYTES);
+    }
+}
+
+#[test]
+fn of_the_turns_for_early_reads() {
+    const FLOWS: u32 = 130;
+    let transport = transport::Config::new(Policy::FifoTiers, 12_500_000, 8972);
+    let mut cluster = Cluster::starting(8, Config::default(), transport);
+    cluster.sleep(SECOND);
+    let save = |cluster: &mut Cluster, tenant: &str, coflows| {
+        cluster.caller.tenant = tenant.into();
+        let saved = |receiver| {
+            let (id, batch) = (cluster.id(), shuffle(&[1], &[receiver; FLOWS as usize]));
+            cluster.ok(0, id, open());
+            cluster.ok(0, id, Call::Add { number: 0, batch });
+            (receiver, id)
+        };
+        Vec::from_iter((2..8).cycle().take(coflows).map(saved))
+    };
+    let all = [("hog", 100), ("other", 1)].map(|it| (it.0, save(&mut cluster, it.0, it.1)));
+    cluster.sleep(30 * SECOND);
+    let mut requests = Vec::new();
+    for (tenant, coflows) in all {
+        (cluster.caller.tenant, requests) = (tenant.into(), Vec::new());
+        for (host, id) in coflows {
+            requests.extend((0..FLOWS).map(|index| cluster.start(host, id, locate(0, index))));
+        }
+        cluster.sleep(2 * SECOND);
+    }
+    for request in requests {
+        let reply = cluster.take_reply(request);
+        assert!(matches!(reply, Some(Response::Located { .. })), "{reply:?}");
+    }
+}
+
+#[test]
+fn of_the_turns_for_moves() {
+    let mut cluster = Cluster::new(4);
+    for (tenant, coflows) in [("hog", 1_500), ("other", 20)] {
+        cluster.caller.tenant = tenant.into();
+        (0..coflows).for_each(|_| _ = cluster.submit(0, shuffle(&[1], &[2])));
+    }
+    cluster.sleep(SECOND);
+    let theirs = Vec::from_iter(cluster.disks[&2].flows.keys().rev().take(20).copied());
+    start_moving(&mut cluster, 2);
+    let is_copied = |cluster: &Cluster, key: &FlowKey| {
+        let mut copies = [0, 1, 3]
+            .iter()
+            .flat_map(|it| cluster.disks[it].flows.keys());
+        copies.any(|it| it.ticket.derives_from(key.ticket))
+    };
+    while !theirs.iter().all(|it| is_copied(&cluster, it)) {
+        cluster.sleep(20 * MILLISECOND);
+        assert!(unmoved(&cluster, 2) > Some(1_000));
     }
 }

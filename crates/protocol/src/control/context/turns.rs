@@ -1,11 +1,13 @@
 //! When each of a host's stewards may next write readings, call the roll or reroute, so that all of them
 //! keep to one budget for each.
 
+mod bookings;
 mod chores;
 mod steps;
 
 use std::collections::BTreeMap;
 
+use self::bookings::{Booking, Bookings};
 pub use self::chores::Chore;
 use self::chores::Chores;
 pub use self::steps::Pause;
@@ -50,16 +52,15 @@ pub struct Turn {
     pub at: Nanos,
     /// Calls that come meanwhile may share it, up to so many readings.
     pub room: usize,
-    paid: Nanos,
+    booking: Booking,
 }
 
-/// When all the turns that are booked will have been paid for, and the short ones.
 #[derive(Default)]
 pub struct Turns {
-    paid_at: Nanos,
-    short_paid_at: Nanos,
+    writes: Bookings,
+    short_writes: Bookings,
     receipts_paid_at: Nanos,
-    roll_calls_paid_at: Nanos,
+    roll_calls: Bookings,
     reroutes_paid_at: BTreeMap<Payer, Nanos>,
     pub(super) chores: Chores,
     steps: Steps,
@@ -95,16 +96,16 @@ impl Context {
         self.turns.chores.charge(self.now, self.link.pace());
     }
 
-    pub fn queue_chore(&mut self, chore: Chore) {
-        self.turns.chores.push(chore);
+    pub fn queue_chore(&mut self, tenant: &str, chore: Chore) {
+        self.turns.chores.push(Payer::of(tenant), chore);
     }
 
     /// Returns whether the chore is to begin now. If not, it is queued.
-    pub fn begin_chore(&mut self, chore: Chore) -> bool {
+    pub fn begin_chore(&mut self, tenant: &str, chore: Chore) -> bool {
         let begins = self.may_begin_chore();
         match begins {
             true => self.charge_chore(),
-            false => self.queue_chore(chore),
+            false => self.queue_chore(tenant, chore),
         }
         begins
     }
@@ -126,35 +127,23 @@ impl Turns {
     }
 
     /// Charges for a roll call, unless it must wait. Those that wait try again about once a second.
-    pub fn take_roll_call(&mut self, now: Nanos, pace: &Pace, hosts: usize) -> bool {
+    pub fn take_roll_call(&mut self, now: Nanos, pace: &Pace, payer: Payer, hosts: usize) -> bool {
         let bytes = QUESTION_BYTES * hosts.saturating_sub(FREE_QUESTIONS) as u64;
-        let (at, cost) = (
-            self.roll_calls_paid_at.max(now),
-            pace.time_of(LINK_PER_ROLL_CALLS * bytes),
-        );
-        let may_start = at <= now + SECOND;
+        let may_start = self.roll_calls.next(now, payer) <= now + SECOND;
         if may_start {
-            self.roll_calls_paid_at = at + cost;
+            (self.roll_calls).book(now, payer, pace.time_of(LINK_PER_ROLL_CALLS * bytes));
         }
         may_start
     }
 
-    pub fn book(&mut self, now: Nanos, pace: &Pace, readings: usize) -> Turn {
-        let (at, paid) = (self.paid_at.max(now), cost(pace, LINK_PER_WRITES, readings));
-        let (mut turn, short_at) = (
-            Turn {
-                at,
-                room: most_readings(pace),
-                paid,
-            },
-            self.short_paid_at.max(now),
-        );
-        self.paid_at = at + paid;
-        if readings <= SHORT_WRITE_READINGS && short_at < at {
-            (turn.at, turn.room) = (short_at, readings);
-            self.short_paid_at = short_at + cost(pace, LINK_PER_SHORT_WRITES, readings);
+    pub fn book(&mut self, now: Nanos, pace: &Pace, payer: Payer, readings: usize) -> Turn {
+        let booking = (self.writes).book(now, payer, cost(pace, LINK_PER_WRITES, readings));
+        let (mut at, mut room) = (booking.at, most_readings(pace));
+        if readings <= SHORT_WRITE_READINGS && self.short_writes.next(now, payer) < at {
+            let cost = cost(pace, LINK_PER_SHORT_WRITES, readings);
+            (at, room) = (self.short_writes.book(now, payer, cost).at, readings);
         }
-        turn
+        Turn { at, room, booking }
     }
 
     /// When so many rows of receipts may be written, unless that is after `latest`.
@@ -173,6 +162,6 @@ impl Turns {
     /// Charges for what was written in a turn, in place of what was booked.
     pub fn end(&mut self, pace: &Pace, turn: Turn, readings: usize) {
         let used = (readings > 0).then(|| cost(pace, LINK_PER_WRITES, readings));
-        self.paid_at = (self.paid_at + used.unwrap_or(0)).saturating_sub(turn.paid);
+        self.writes.settle(turn.booking, used.unwrap_or(0));
     }
 }

@@ -119,7 +119,9 @@ impl Keeper {
         cx.set_timer(Timer::Keeper(id), at);
         match copy.watched {
             Some(_) if is_leaderless(cx, copy) => {
-                if !cx.begin_chore(Chore::Takeover(id)) {
+                let record = copy.value();
+                let tenant = record.as_ref().map_or("", |it| &it.tenant);
+                if !cx.begin_chore(tenant, Chore::Takeover(id)) {
                     return false;
                 }
                 // In case the attempt comes to nothing.

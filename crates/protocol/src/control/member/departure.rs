@@ -19,7 +19,10 @@ impl Members {
         for ticket in Vec::from_iter(self.members.keys().copied()) {
             match cx.may_begin_chore() {
                 true => self.depart(cx, net, ticket),
-                false => cx.queue_chore(Chore::Departure(ticket)),
+                false => cx.queue_chore(
+                    self.members.get(&ticket).map_or("", |it| &it.tenant),
+                    Chore::Departure(ticket),
+                ),
             }
         }
     }

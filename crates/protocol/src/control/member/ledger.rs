@@ -467,19 +467,36 @@ impl Ledger {
     /// How much of the disk's `room` a tenant may take. A quota, which an operator chose, stands in
     /// for this.
     fn left_of_portion(&self, cx: &Context, tenant: &str, room: u64) -> Option<u64> {
-        let (own, all) = (self.tenants.get(tenant).map_or(0, Usage::held), self.held());
-        let portion = cx.config().portion(all.checked_add(room)?, all - own);
+        let own = self.tenants.get(tenant).map_or(0, Usage::held);
+        let portion = self.portion(cx, own, room)?;
         (cx.config().quota(tenant).bytes.is_none()).then(|| portion.saturating_sub(own))
     }
 
-    /// Refuses, for now, what the tenant has been charged, if it and `more` pass its quota.
+    /// That of a tenant that holds `own`, while so much `room` is left.
+    fn portion(&self, cx: &Context, own: u64, room: u64) -> Option<u64> {
+        let all = self.held();
+        Some(cx.config().portion(all.checked_add(room)?, all - own))
+    }
+
+    /// Refuses, for now, what the tenant has been charged, if it and `more` pass its quota, or if it passes
+    /// its portion of the disk.
     pub fn check_quota(&self, cx: &Context, tenant: &str, more: u64) -> Result<(), Error> {
-        let bytes = self.tenants.get(tenant).map_or(0, |usage| usage.bytes) + u128::from(more);
+        let own = self.tenants.get(tenant).map_or(0, Usage::held);
+        let bytes = own.saturating_add(more);
         match cx.config().quota(tenant).bytes {
-            Some(most) if bytes > most.into() => {
+            Some(most) if bytes > most => {
                 let reason =
                     format!("allows tenant {tenant:?} {most} bytes, and its coflows need {bytes}");
                 Err(refusal(cx, Code::OverQuota, reason, Lasts::ForNow))
+            }
+            None if let Some(most) = self
+                .portion(cx, own, self.unpromised())
+                .filter(|&it| own > it) =>
+            {
+                let reason = format!(
+                    "has {most} bytes as tenant {tenant:?}'s portion of its disk, and its coflows need {own}"
+                );
+                Err(refusal(cx, Code::NoSpace, reason, Lasts::ForNow))
             }
             _ => Ok(()),
         }

@@ -10,6 +10,7 @@ use super::quota::check_readings;
 use crate::control::context::turns::{Turn, most_readings};
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::Answer;
+use crate::control::record::payer::Payer;
 use crate::control::record::{Entry, Reading, SharedRecord};
 use crate::request::{Code, Error};
 use crate::{Nanos, earlier};
@@ -87,7 +88,12 @@ impl Steward {
         if self.recording.turn.is_none() {
             let (turns, pace) = cx.turns();
             let (_, readings) = self.next_readings(most_readings(pace));
-            self.recording.turn = Some(Box::new(turns.book(now, pace, readings)));
+            self.recording.turn = Some(Box::new(turns.book(
+                now,
+                pace,
+                Payer::of(&record.tenant),
+                readings,
+            )));
         }
         let is_due = |turn: &&Turn| turn.at <= now && !crew.is_behind_on_reroutes(&self.term.log);
         let Some(turn) = self.recording.turn.as_deref().filter(is_due) else {

@@ -15,6 +15,7 @@ use crate::control::context::{Context, Stewardship};
 use crate::control::link::Watch;
 use crate::control::message::Message;
 use crate::control::record::Record;
+use crate::control::record::payer::Payer;
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
 /// A host that was paused or busy may see the question before calls that reached its machine long
@@ -107,8 +108,11 @@ impl RollCall {
             hosts.extend(record.hosts_with_holds().chain(crew.hosts()));
         }
         let now = cx.now();
+        let payer = (term.value.as_ref()).map_or_else(Payer::default, |it| Payer::of(&it.tenant));
         let (turns, pace) = cx.turns();
-        turns.take_roll_call(now, pace, hosts.len()).then_some(())?;
+        turns
+            .take_roll_call(now, pace, payer, hosts.len())
+            .then_some(())?;
         hosts.retain(|&it| {
             it == cx.host() || !is_gone(cx, it) || has_hold(term, it) || servers.contains(&it)
         });

@@ -1,9 +1,10 @@
 //! Spreads out the work that one event calls for in each of thousands of coflows. All at once, it would fill
 //! every queue ahead of the calls and reports that other coflows wait for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::control::link::Pace;
+use crate::control::record::payer::Payer;
 use crate::{CoflowId, MILLISECOND, Nanos, Ticket};
 
 /// About the control bytes that a new copy takes of the busiest link, and the part of that link that chores get.
@@ -34,7 +35,9 @@ pub struct Chores {
     /// When the next may begin.
     free_at: Nanos,
     paid_at: Nanos,
-    queue: Vec<Chore>,
+    /// Tenants take turns, and this one had the last.
+    queues: BTreeMap<Payer, Vec<Chore>>,
+    last: Payer,
     queued: BTreeSet<Chore>,
 }
 
@@ -55,21 +58,27 @@ impl Chores {
         self.queued.contains(&chore)
     }
 
-    pub fn push(&mut self, chore: Chore) {
+    pub fn push(&mut self, payer: Payer, chore: Chore) {
         if self.queued.insert(chore) {
-            self.queue.push(chore);
+            self.queues.entry(payer).or_default().push(chore);
         }
     }
 
-    /// At random, or keepers with the same queue would race for each coflow.
+    /// A tenant's go at random, or keepers with the same queue would race for each coflow.
     pub fn pop_due(&mut self, now: Nanos, rng: &mut fastrand::Rng) -> Option<Chore> {
         self.deadline().filter(|&at| at <= now)?;
-        let chore = self.queue.swap_remove(rng.usize(..self.queue.len()));
+        let mut payers = self.queues.keys().copied();
+        self.last = (payers.clone().find(|&it| it > self.last)).or(payers.next())?;
+        let queue = self.queues.get_mut(&self.last)?;
+        let chore = queue.swap_remove(rng.usize(..queue.len()));
+        if queue.is_empty() {
+            self.queues.remove(&self.last);
+        }
         self.queued.remove(&chore);
         Some(chore)
     }
 
     pub fn deadline(&self) -> Option<Nanos> {
-        (!self.queue.is_empty()).then_some(self.free_at)
+        (!self.queues.is_empty()).then_some(self.free_at)
     }
 }

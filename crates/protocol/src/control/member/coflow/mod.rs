@@ -370,7 +370,9 @@ impl Member {
                 .postpone(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
         let can_wait = || self.term().is_some() && self.is_idle();
-        rejoin && !self.is_loan() && (!can_wait() || cx.begin_chore(Chore::Rejoin(self.ticket)))
+        rejoin
+            && !self.is_loan()
+            && (!can_wait() || cx.begin_chore(&self.tenant, Chore::Rejoin(self.ticket)))
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {

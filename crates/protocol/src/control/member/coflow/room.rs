@@ -7,7 +7,7 @@
 //! `journal/room.md` has the measurements behind its numbers.
 
 use super::Member;
-use crate::control::context::{Context, Records};
+use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{Key, Reservation, StoredCharge};
 use crate::control::member::ledger::{Charge, Demand};
 use crate::control::member::resources::Resources;
@@ -199,6 +199,15 @@ impl Member {
             // Flows that the transport has yet to drop still count as offered.
             let is_thinned = self.thin_loan(cx, all, net);
             let some_fit = self.keep_those_that_fit(cx, all, net);
+            if let Some(loan) = self
+                .loan
+                .as_ref()
+                .filter(|it| some_fit && !it.is_for_sources)
+            {
+                // Its read may need one of the others next, and would then spend none that has it ask.
+                let soon = cx.now() + cx.link().patience() / 50;
+                cx.hasten_timer(Timer::Loan(loan.number), soon);
+            }
             let may_pass =
                 is_thinned || some_fit || error.retry_after_ms.is_some() || net.reopens();
             if self.room.retry_at.is_none() {

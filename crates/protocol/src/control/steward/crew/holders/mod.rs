@@ -416,7 +416,7 @@ impl Crew {
             holders.stirred.append(&mut holders.unrepaired);
         } else if !holders.unrepaired.is_empty() {
             // Its turn may have come during a pause.
-            cx.queue_chore(Chore::Repair(self.id));
+            cx.queue_chore(&record.tenant, Chore::Repair(self.id));
         }
         // A holder may have left, or be in another rack. A verdict changes what each lot needs.
         let era = (cx.chain().epoch(), record.verdict.is_some());

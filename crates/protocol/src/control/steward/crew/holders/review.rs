@@ -115,7 +115,7 @@ impl Crew {
                 Outlook::Unsettled | Outlook::Repairing => holders.look_again(cx, name),
                 Outlook::Queued => {
                     holders.unrepaired.insert(name);
-                    cx.queue_chore(Chore::Repair(id));
+                    cx.queue_chore(&record.tenant, Chore::Repair(id));
                 }
             }
         }

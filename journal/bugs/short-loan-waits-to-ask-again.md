@@ -1,0 +1,19 @@
+# A read anywhere idled on a host with little room
+
+**Found by** a tester, as about 40 small flows a second through a megabyte of room.
+
+**Cause.** A short loan declines the offers that do not fit, and asks again soon after its read has spent a flow. If the read's next flow was among those declined, nothing was spent, and the loan idled until its next regular question, 250 ms later.
+
+**What failed.** The first guess was the 100 ms between looks for room. To look whenever the disk's free space grew gained nothing.
+
+**Fix.** A loan that has declined some flows for the sake of others asks again after 20 ms.
+
+| Room, and flow | Flows a second before | After |
+|---|---|---|
+| 1 MiB, 50 kB | 51 to 122 | 123, 125 |
+| 1 MiB, 10 kB | 381, 403 | 680, 783 |
+| 4 MiB, 10 kB | 579, 900 | 1,451, 1,635 |
+
+Those are from a quick build on a busy machine. What is left is by design: a loan holds at most a quarter of the room, and each such wave needs a round of the steward and a sync.
+
+**Test.** `loans::a_short_loan_soon_asks_again_for_the_flows_that_it_declined`.
