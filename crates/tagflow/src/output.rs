@@ -81,10 +81,16 @@ pub fn failed(error: io::Error) -> anyhow::Error {
 
 /// Text that may hold a user's file names, with nothing in it that a terminal would act on.
 pub fn plain(text: &str) -> String {
-    let turns_text = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let turns_text = |c| matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     let escape = |c: char| match (c.is_control() && c != '\n') || turns_text(c) {
         true => c.escape_default().collect(),
         false => c.to_string(),
     };
     text.chars().map(escape).collect()
+}
+
+#[cfg(test)]
+#[test]
+fn separators_and_turns_of_text_are_escaped() {
+    assert_eq!(plain("é\u{2028}\u{202e}\n"), "é\\u{2028}\\u{202e}\n");
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::header::EXPECT;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
@@ -102,6 +103,12 @@ impl<S: Sync + Send> FromRequest<S> for Upload {
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
         let (mut parts, body) = request.into_parts();
         let connection = Connection::from_request_parts(&mut parts, state).await?;
+        // Such a client sends nothing until the body is read, so it can hear of this at once.
+        if parts.headers.contains_key(EXPECT)
+            && body.size_hint().lower() > limits::BODY_BYTES as u64
+        {
+            return Err(too_large());
+        }
         Ok(Self(body, connection))
     }
 }
@@ -140,8 +147,33 @@ impl Uploads {
     /// Other long bodies may wait until the [`Parsed`] is dropped.
     pub async fn json<T: DeserializeOwned + 'static, U: Send + 'static>(
         &self,
-        Upload(mut body, connection): Upload,
+        upload: Upload,
         code: Code,
+        convert: impl FnOnce(T) -> Result<U, Refusal> + Send + 'static,
+    ) -> Result<(U, Parsed), Refusal> {
+        let measure = match code {
+            Code::BadManifest => parsed_bytes,
+            _ => |json: &[u8]| json.len() * NUMBERS_GROWTH,
+        };
+        self.weighed_json(upload, (code, measure), convert).await
+    }
+
+    /// The same for a body of paths, each of which becomes a flow.
+    pub async fn paths<T: DeserializeOwned + 'static, U: Send + 'static>(
+        &self,
+        upload: Upload,
+        convert: impl FnOnce(T) -> Result<U, Refusal> + Send + 'static,
+    ) -> Result<(U, Parsed), Refusal> {
+        let measure = |json: &[u8]| {
+            parsed_bytes(json) + memchr::memchr_iter(b'"', json).count() / 2 * ROW_BYTES
+        };
+        (self.weighed_json(upload, (Code::BadManifest, measure), convert)).await
+    }
+
+    async fn weighed_json<T: DeserializeOwned + 'static, U: Send + 'static>(
+        &self,
+        Upload(mut body, connection): Upload,
+        (code, measure): (Code, fn(&[u8]) -> usize),
         convert: impl FnOnce(T) -> Result<U, Refusal> + Send + 'static,
     ) -> Result<(U, Parsed), Refusal> {
         let most = body.size_hint().upper().unwrap_or(u64::MAX);
@@ -162,10 +194,6 @@ impl Uploads {
             parse(bytes)
         };
         let (pool, tenant) = (&self.threads.pool, || connection.client().tenant());
-        let measure = match code {
-            Code::BadManifest => parsed_bytes,
-            _ => |json: &[u8]| json.len() * NUMBERS_GROWTH,
-        };
         let parsing = self.parsing.clone();
         let first_try = pool.run(tenant(), move || {
             let needed = measure(&bytes);

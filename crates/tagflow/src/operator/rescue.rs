@@ -45,6 +45,7 @@ pub fn run(mut args: Args) -> Result<()> {
         let config = Config::load(&args.config)?;
         args.directories.extend(config.storage.dir.iter().cloned());
     }
+    (args.coflows.iter_mut()).for_each(|name| name.make_ascii_lowercase());
     let rescue = open(&args.directories)?;
     for damage in rescue.damage() {
         eprintln!("warning: {}", plain(damage));

@@ -65,7 +65,7 @@ fn a_rescue_copies_out_the_flows_of_every_released_format_and_changes_no_file() 
         assert!(tar.status().unwrap().success());
         let (data, out) = (root.path().join("host-1/data"), root.path().join("out"));
         let (before, id) = (files_in(&data), "018f0000-0002-7000-8000-000000000000");
-        let (succeeded, said) = rescue(&data, &[id, "-o", out.to_str().unwrap()]);
+        let (succeeded, said) = rescue(&data, &[&id.to_uppercase(), "-o", out.to_str().unwrap()]);
         assert!(
             succeeded && said.contains("unconfirmed"),
             "{archive:?}: {said}"

@@ -1,6 +1,7 @@
 //! Brings together on this host all that a source names.
 //!
 //! A source borrows nothing until all its flows are saved, and keeps nothing while it waits in line for room.
+//! It needs a seat for any of that, and takes little memory while it has none.
 //! It calls a flow missing only if a reader would be told that it has gone.
 
 use std::collections::BTreeSet;
@@ -18,8 +19,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::BYTES_PREFIX;
 use super::inquiries::{Hold, Inquiries, Inquiry, Question};
+use super::places::{Place, TURN};
 use crate::engine::fileless::Order;
 use crate::http::App;
+use crate::http::shares::group;
 use crate::source::Blob;
 
 /// Before another try at a flow that is unavailable.
@@ -49,6 +52,7 @@ pub struct Gathering<'a> {
     pub all: &'a Inquiries,
     pub order: &'a Order,
     pub kept: Keeping,
+    pub seat: Option<Place<'a>>,
 }
 
 pub fn fault(code: Code, path: &str, cause: impl std::fmt::Display) -> Error {
@@ -120,7 +124,10 @@ impl Gathering<'_> {
             .first()
             .filter(|it| paths.len() == 1 && it.starts_with(BYTES_PREFIX))
         {
-            return Ok(Blobs::from_iter([(path.clone(), self.body(path).await?)]));
+            return Ok(Blobs::from_iter([(
+                path.clone(),
+                Box::pin(self.body(path)).await?,
+            )]));
         }
         let name = |path: String| match flow_named(&path) {
             Some(flow) => Ok((path, flow)),
@@ -153,7 +160,15 @@ impl Gathering<'_> {
     ) -> Result<Blobs, Error> {
         let (mut blobs, mut elsewhere) = (Blobs::default(), Vec::new());
         for flow in wanted {
-            match self.saved(flow, coflows).await? {
+            let until = (!self.order.late).then(|| Instant::now() + self.patience());
+            let location = loop {
+                self.take_seat().await;
+                match Box::pin(self.saved(flow, coflows, until)).await {
+                    Some(location) => break location?,
+                    None => self.seat = None,
+                }
+            };
+            match location {
                 Some(location) => _ = blobs.insert(flow.0.clone(), Blob::Flow(location)),
                 None => elsewhere.push(flow),
             }
@@ -163,6 +178,14 @@ impl Gathering<'_> {
             self.kept.loans.push(loan);
         }
         Ok(blobs)
+    }
+
+    async fn take_seat(&mut self) {
+        if self.seat.is_none() {
+            let (engine, Order { caller, ticket, .. }) = (&self.app.engine, self.order);
+            let seat = self.all.seats.take(engine, &caller.tenant, group(ticket));
+            self.seat = Some(seat.await);
+        }
     }
 
     fn hold_leases(&mut self, coflows: &[CoflowId]) {
@@ -187,27 +210,33 @@ impl Gathering<'_> {
         Err(Error::new(Code::SourceMissing, message))
     }
 
-    /// Waits until a flow is saved, and says where it is if that is here.
+    /// Waits until a flow is saved, and says where it is if that is here. Gives nothing if it is to give up its seat.
     async fn saved(
         &mut self,
         (path, flow): &Wanted,
         coflows: &[CoflowId],
-    ) -> Result<Option<Location>, Error> {
-        let (order, is_late) = (self.order, self.order.late);
-        let until = (!is_late).then(|| Instant::now() + self.patience());
+        until: Option<Instant>,
+    ) -> Option<Result<Option<Location>, Error>> {
+        let (app, all, order, is_late) = (self.app, self.all, self.order, self.order.late);
         let question = Question::Saved { is_late };
-        let mut wait = pin!((self.all).inquire(self.app, &order.caller, *flow, question, until));
-        let outcome = match timeout(PAUSE, &mut wait).await {
-            Ok(outcome) => outcome,
-            // A wait that lasts holds no lease, since nobody may be left to end it.
-            Err(_) => {
-                self.kept.holds.clear();
-                let outcome = wait.await;
-                self.hold_leases(coflows);
-                outcome
+        let mut wait = pin!(all.inquire(app, &order.caller, *flow, question, until));
+        let mut pause = PAUSE;
+        let outcome = loop {
+            match timeout(pause, &mut wait).await {
+                Ok(outcome) => break outcome,
+                Err(_)
+                    if pause == TURN && all.seats.are_wanted(&app.engine, &order.caller.tenant) =>
+                {
+                    return None;
+                }
+                // A wait that lasts holds no lease, since nobody may be left to end it.
+                Err(_) => (self.kept.holds, pause) = (Vec::new(), TURN),
             }
         };
-        match outcome.map(|it| it.0) {
+        if self.kept.holds.is_empty() {
+            self.hold_leases(coflows);
+        }
+        Some(match outcome.map(|it| it.0) {
             Some(Response::Located(location)) => Ok(Some(location)),
             Some(Response::Error(error)) => Err(unreadable(path, error)),
             Some(_) => Ok(None),
@@ -216,7 +245,7 @@ impl Gathering<'_> {
                 let cause = format!("was not saved within {patience:?}, and is not late");
                 Err(fault(Code::HostLost, path, cause))
             }
-        }
+        })
     }
 
     /// Sources that each hold a part of their flows could wait for each other's room. So one that finds too

@@ -15,15 +15,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::loans::{Loans, SharedLoan};
-use super::places::Places;
+use super::places::{Places, TURN};
 use super::savings::Savings;
 use crate::http::in_use::InUse;
 use crate::http::lines::Lines;
 use crate::http::shares::{Client, group};
 use crate::http::{App, lease};
 
-/// A call whose place is wanted gives way after so long.
-const TURN: Duration = Duration::from_secs(5);
 /// A flow is taken to be unsaved once a call has waited for so long, and never while that stands in line.
 const HEARING: Duration = Duration::from_millis(500);
 /// The least time between two looks for a batch that is yet to be added: by one inquiry, and by all.
@@ -44,7 +42,9 @@ pub type Line = tokio::sync::Mutex<(Instant, u64)>;
 
 #[derive(Default)]
 pub struct Inquiries {
+    /// For calls, and for the sources that make them.
     places: Places,
+    pub seats: Places,
     looks: Lines,
     holds: InUse<Reader, JoinSet<()>>,
     coflows: InUse<Reader, Named>,

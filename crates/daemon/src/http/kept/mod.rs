@@ -11,6 +11,8 @@ mod savings;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use tagflow_api::{self as api, Code, CoflowId, FLOW_PREFIX, Files, Kept};
 use tagflow_protocol::request::{Call, Caller, Error, Location, Response};
 use tagflow_protocol::{Digest, FlowId};
@@ -26,10 +28,16 @@ use super::extract::{Path, Query, require_version_7};
 use super::lease::announce;
 use super::read::Octets;
 use super::read::loan::Loan;
+use super::shares::holding;
 use super::upload::Upload;
 use super::{App, Refusal};
 use crate::engine::{Engine, Parsed};
 use crate::source::check_kept;
+
+/// What a call keeps for each path beside its text: where its flow is, and then its part of the answer.
+const BYTES_PER_PATH: usize = size_of::<(String, Location)>() + 16;
+/// No call counts for more, so that the largest fits once its client has no other.
+const MOST_HELD_BYTES: usize = api::limits::BODY_BYTES / 2;
 
 /// Have this host take over files, so that they may be deleted
 #[utoipa::path(put, path = "/v1/coflows/{id}/batches/{number}/files",
@@ -43,7 +51,7 @@ pub async fn keep_files(
     Path((id, number)): Path<(CoflowId, u32)>,
     Query(attempt): Query<Attempt>,
     body: Upload,
-) -> Result<Json<Kept>, Refusal> {
+) -> Result<axum::response::Response, Refusal> {
     let (host, key) = (app.engine.host(), caller.key);
     let convert = move |Files { paths }| {
         if paths.is_empty() {
@@ -57,9 +65,15 @@ pub async fn keep_files(
         ))
     };
     let _announced = announce(&app, id, &caller, &body);
-    let ((call, paths), parsed) = app.bodies.json(body, Code::BadManifest, convert).await?;
+    let ((call, paths), parsed) = app.bodies.paths(body, convert).await?;
+    let bytes = paths
+        .iter()
+        .map(|it| it.len() + BYTES_PER_PATH)
+        .sum::<usize>();
+    let held = (app.bodies).keep(connection.client(), bytes.min(MOST_HELD_BYTES))?;
     let roots = app.engine.roots_of(&caller.tenant, user);
-    let (kept, saved) = save(&app, caller, (id, number, paths.len()), (call, parsed)).await?;
+    let count = paths.len();
+    let saved = save(&app, caller, (id, number, count), (call, parsed)).await?;
     // A repeat is answered from the first call's batch, and its caller is about to delete these files.
     let engine = app.engine.clone();
     let compare = move || {
@@ -70,7 +84,21 @@ pub async fn keep_files(
     };
     let compared = app.threads.pool.run(connection.client().tenant(), compare);
     compared.await.map_err(|_| Refusal::stopping())??;
-    Ok(kept)
+    let json = serde_json::to_vec(&kept(&app, (id, number, count)));
+    let json = json.expect("the API's types are plain JSON");
+    Ok((
+        [(CONTENT_TYPE, "application/json")],
+        holding(json.into(), held),
+    )
+        .into_response())
+}
+
+fn kept(app: &App, (id, batch, flows): (CoflowId, u32, usize)) -> Kept {
+    let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));
+    Kept {
+        host: app.engine.host(),
+        paths: paths.collect(),
+    }
 }
 
 /// After a crash, only the store may know it.
@@ -133,16 +161,17 @@ pub async fn keep_bytes(
         }
     }
     let _offer = app.kept_bodies.offer((owner, caller.key, path), bytes);
-    Ok(save(&app, caller, (id, number, 1), (call, None)).await?.0)
+    save(&app, caller, (id, number, 1), (call, None)).await?;
+    Ok(Json(kept(&app, (id, number, 1))))
 }
 
-/// Also gives where each flow is.
+/// Gives where each flow is.
 async fn save(
     app: &App,
     mut caller: Caller,
     (id, batch, flows): (CoflowId, u32, usize),
     (call, parsed): (Call, Parsed),
-) -> Result<(Json<Kept>, Vec<Location>), Refusal> {
+) -> Result<Vec<Location>, Refusal> {
     require_version_7(id)?;
     // The answer waits until the batch is saved, which binds its sources.
     (caller.is_independent, caller.allows_unbound) = (true, true);
@@ -175,10 +204,5 @@ async fn save(
         loan.spend(app, id, &caller, &[api::FlowId { batch, index }]);
         saved.push(found);
     }
-    let paths = (0..flows).map(|index| format!("{FLOW_PREFIX}{id}/{batch}/{index}"));
-    let kept = Kept {
-        host: app.engine.host(),
-        paths: paths.collect(),
-    };
-    Ok((Json(kept), saved))
+    Ok(saved)
 }

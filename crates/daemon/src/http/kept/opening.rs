@@ -35,7 +35,7 @@ pub fn serve(app: &App) {
             && let Some(app) = app.upgrade()
         {
             // Boxed, so that an open source keeps none of its memory.
-            let filling = Box::pin(fill(app, all.clone(), order));
+            let filling = Box::pin(fill(app, all.clone(), order.into()));
             tokio::spawn(async move {
                 let _kept = tokio::select! {
                     biased;
@@ -48,9 +48,9 @@ pub fn serve(app: &App) {
     });
 }
 
-async fn fill(app: App, all: Arc<Inquiries>, order: Order) -> Keeping {
+async fn fill(app: App, all: Arc<Inquiries>, order: Box<Order>) -> Keeping {
     if let Err(refusal) = app.engine.permit(&order) {
-        app.engine.fill(order, Err(refusal));
+        app.engine.fill(*order, Err(refusal));
         return Keeping::default();
     }
     let mut gathering = Gathering {
@@ -58,6 +58,7 @@ async fn fill(app: App, all: Arc<Inquiries>, order: Order) -> Keeping {
         all: &all,
         order: &order,
         kept: Keeping::default(),
+        seat: None,
     };
     let mut failing_since = None;
     let found = loop {
@@ -71,7 +72,7 @@ async fn fill(app: App, all: Arc<Inquiries>, order: Order) -> Keeping {
                     && failing_since.get_or_insert_with(Instant::now).elapsed()
                         < gathering.patience() =>
             {
-                sleep(PAUSE).await
+                Box::pin(sleep(PAUSE)).await
             }
             found => break found,
         }
@@ -81,8 +82,9 @@ async fn fill(app: App, all: Arc<Inquiries>, order: Order) -> Keeping {
         Code::Unavailable | Code::Overloaded => Error::new(Code::HostLost, error.message),
         code => Error::new(code, error.message),
     });
-    let Gathering { kept, .. } = gathering;
-    app.engine.fill(order, found);
+    let kept = std::mem::take(&mut gathering.kept);
+    drop(gathering);
+    app.engine.fill(*order, found);
     kept
 }
 

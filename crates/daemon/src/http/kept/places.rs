@@ -1,6 +1,7 @@
 //! A limit on what sources have in progress. Each tenant has its portion of it, and waits in a line of its own.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use tagflow_protocol::control::{Config, Holders};
 use tokio::sync::Notify;
@@ -11,6 +12,8 @@ use crate::http::shares::{Client, Group};
 
 /// Sources may take this fraction of the host's calls, so that clients are never locked out.
 const CALLS_DIVISOR: u64 = 4;
+/// Whatever only waits gives its place up after so long, if that is wanted.
+pub const TURN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Places {
