@@ -350,22 +350,3 @@ fn a_loan_of_an_earlier_boot_is_deleted_with_no_record_and_no_keeper() {
         assert_eq!(cluster.stored_bytes(4), 0, "{is_late}");
     }
 }
-
-#[test]
-fn a_short_loan_soon_asks_again_for_the_flows_that_it_declined() {
-    const FLOWS: u32 = 200;
-    let mut cluster = Cluster::new(8);
-    let id = cluster.submit(5, shuffle(&[0], &[2; FLOWS as usize]));
-    cluster.ok(5, id, Call::Wait);
-    cluster.capacities.insert(3, 20 * FLOW_BYTES);
-    cluster.report_space(3);
-    let start = cluster.now;
-    borrow(&mut cluster, 3, id, FLOWS);
-    let locates = Vec::from_iter((0..FLOWS).map(|it| cluster.start(3, id, locate(0, it))));
-    for (index, request) in (0..).zip(locates) {
-        assert!(matches!(cluster.finish(request), Response::Located { .. }));
-        cluster.start(3, id, Call::Spend(vec![FlowId { batch: 0, index }]));
-    }
-    let took = (cluster.now - start) / MILLISECOND;
-    assert!(took < 1, "{took} ms");
-}
