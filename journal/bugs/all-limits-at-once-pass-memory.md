@@ -17,3 +17,5 @@ One heap for all threads was not taken, since every allocation of the threads th
 **Tests.** `all_limits_at_once_pass_memory.py`, unchanged, and `freed_manifests_pass_memory.py`, which took 1,182 and 1,305 MiB without the fix.
 
 **Left.** The budgets still add up to more than 1 GiB, so a host that is also at its limits on records and kept manifests would pass it.
+
+One limit alone comes close too. A sender with 510 MB of names in one coflow peaked at 1,177 MiB after a restart, and its steward at 1,081 (one run). The sender took 1,627 in an earlier build. A share is still one message, which each side holds both encoded and decoded.

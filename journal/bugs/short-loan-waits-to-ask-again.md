@@ -10,10 +10,10 @@
 
 | Room, and flow | Flows a second before | After |
 |---|---|---|
-| 1 MiB, 50 kB | 51 to 122 | 123, 125 |
-| 1 MiB, 10 kB | 381, 403 | 680, 783 |
-| 4 MiB, 10 kB | 579, 900 | 1,451, 1,635 |
+| 1 MiB, 50 kB | 48, 51, 50 | 125, 135, 123 |
+| 1 MiB, 10 kB | 431, 427, 589 | 793, 904, 751 |
+| 4 MiB, 10 kB | 804, 1,115, 888 | 1,734, 1,794, 1,609 |
 
-Those are from a quick build on a busy machine. What is left is by design: a loan holds at most a quarter of the room, and each such wave needs a round of the steward and a sync.
+Those are alternating runs of a quick build on a busy machine. What is left is by design: a loan holds at most a quarter of the room, and each such wave needs a round of the steward and a sync.
 
-**Test.** `loans::a_short_loan_soon_asks_again_for_the_flows_that_it_declined`.
+**Test.** `read_anywhere_idles_when_short_of_room.py`, which needs a quiet machine. A test with simulated hosts took the same time without the fix.
