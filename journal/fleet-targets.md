@@ -30,6 +30,9 @@ The daemons shared 13 cores with compilers. No minute had fewer than 59,196 stag
 Of 4,147 sampled IDs, 3,474 were still complete and 673 had expired, none sooner than 3,601 s after its release.
 Memory rose by 8.7 MiB a minute for an hour, and as fast while the tombstones filled. In the last eight minutes it rose by 2.3 MiB a minute. The run was too short to show that this ends.
 
+We later looked for a leak, with a retention of 5 s and 4,096 tombstones. After about 80,000 stages and 12 s of rest, `heaptrack` found 3.4 MB in use on one host, and a peak of 9.4 MB. No large part of it grew with the stages, where that rise would have left 3 MB more.
+Resident memory still crept from 54 to about 66 MiB in ten minutes at 400 stages a second, and followed the stages under way. So the likely cause is pages that buffers and glibc's heaps have touched. That is not shown, and neither run had an hour's records.
+
 ## Overload
 
 The same cluster was started under `taskset` on one core, for `--period 5 --periods 4`. The rate is that of the last 15 s. A second run at 2,000 a second gave 302, and one refusal took 0.94 s.

@@ -26,8 +26,9 @@ Real daemons ran in the quick profile on a busy machine, all 60 on one core. Eac
 | The rule, spread | 300 | 65 | None after 5 s |
 | The rule, spread | 518 | 59, of a peak of 52 | None after 5 s |
 | The cluster also shares the least limit | 554 | 47, of a peak of 55 | None after 5 s |
+| With the fixes for slow hosts and disks | 405; 475; 478 | 52; 50; 56, of peaks of 40; 48; 48 | None after 5 s |
 
-The last keeps about 200 calls under way in place of 310, and ended fewer, probably since less work shares each wake-up. It was dropped.
+Sharing the least limit keeps about 200 calls under way in place of 310, and ended fewer, probably since less work shares each wake-up. It was dropped.
 
 Finding the slow host took four tries. In the control plane's tests, one host gets 100 stages a second among 40 hosts. Nine in ten name a slow machine, of one or four daemons, whose disk, uplink or CPU is slow. The table counts the other 100 that were refused, over those six cases.
 
@@ -52,6 +53,9 @@ In three profiles of the collapse, one with unsynced files, it was not among the
 
 ## Costs and limits
 
+- **Six real-time hosts at ten times their peak end 10 to 25% fewer stages than before.** In `refusals_crowd_out_stages.py`, five runs of the old limit ended 386 to 424 a second. Four of early forms of this one ended 294 to 305, and six with the round's other changes 340 to 412.
+  The cause is not known. Our guess is that a prompt transit clears hosts of a jam that is really everywhere, and lets a flood in.
+- One late host among the eight of `volleys` has 345 stages refused where it had 267, and the others' median falls from 321 ms to 8.
 - The first 1.2 to 1.8 s of an overload is admitted, since strain is reviewed once a tick. At ten times the peak that was about 950 stages, and few ended in the first 5 s.
 - Each host may always have one transit under way. So 4,000 hosts that each submit one stage in half a minute refuse none, and those stages must simply complete.
 - A stage that waits for a slow host is told from one that waits for all only by its neighbours. A host whose last three stages each met another slow machine refuses others too, until one is prompt.

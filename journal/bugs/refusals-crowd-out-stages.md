@@ -20,6 +20,6 @@ So the machine's noise is larger than the margin. The CPU shows more: at about 2
 
 **Cost.** One more thread. After a refusal, three calls on that connection may each take 0.1 s longer.
 
-**What is left.** Two runs of eight missed 80%. A client that opens a connection for each call gains nothing.
+**What is left.** [The limit on jams](../overload-of-many-hosts.md#costs-and-limits) misses 80% more often. Two runs of eight missed 80%. A client that opens a connection for each call gains nothing.
 
 **Tests.** `a_refused_connection_is_served_in_rounds_for_a_few_calls`, and `load/refusals_crowd_out_stages.py`, which still fails by chance.
