@@ -19,9 +19,15 @@ The [known issues](../docs/known-issues.md) have those that are open.
 - Forty random `Exchange` runs with drains, kills and pauses.
 - The demo, and one seed each of `fast` and `blocks` beside TCP, had every byte right. They ran on a busy machine with a quick build, so their times are not published.
 
+## The connectors, later
+
+All of the leads on the connectors were real, and are fixed. Three jobs that were aimed at Spark's rule for maps that run again each gave wrong rows: [a stream's state](bugs/spark-state-store-keeps-old-rows.md), [a late list](bugs/spark-executor-stores-outdated-list.md) and [a committed file](bugs/spark-committed-file-keeps-old-rows.md).
+
+A proxy cut the answers of eight kinds of read over TCP at each byte, and flipped a bit in each byte of their requests and answers. None of those 11,568 reads, by Python and by the command, gave wrong bytes.
+A cut inside the headers of a single flow can give `DamagedError` where it should resume, and a flipped length can give `MemoryError`.
+
 ## Not tested by anyone but their authors
 
-- Spark's maps that run again, and damaged or cut reads. Both were only read.
 - The deadline of reads, unreadable sources, and the fixes of the finds above.
 - Wiped headers, Btrfs holes, deposed stewards, and wrong clocks.
 - The sentinel under systemd or a kubelet, and its leaks of descriptors and processes.
@@ -30,8 +36,5 @@ The [known issues](../docs/known-issues.md) have those that are open.
 
 - A read with `anywhere` once stalled for 36 s after a cancelled drain.
 - A root on an unbindable mount may block `umount`. A sentinel may keep an old namespace's disks. A start beside a frozen sentinel may leave none for 30 s.
-- Spark's `Pickles` counts no `BINGET` towards its bound on memory, and may call equal rows changed if their strings are shared differently.
-- A signal inside `_Steps.__exit__` could lose an item and record no failure.
-- Under Dask, a `MultiIndex` of one level comes back flat, and a NaN beside another map's floats can change its type.
 - Soak seeds 4077000100 and 5077000244 fail at ce34e62d, with a `host_lost` refusal and a release with another ticket. Both are [traced since](soak-with-lost-quorums.md#five-seeds-traced-at-785fc937).
 - `large_sources_cause_overloaded`, as strict as in `d7d1c3d5`, fails on starved cores.

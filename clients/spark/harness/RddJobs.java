@@ -26,6 +26,7 @@ import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.serializer.KryoSerializer;
+import org.apache.spark.util.TaskCompletionListener;
 import scala.Product;
 import scala.Tuple2;
 import scala.concurrent.duration.Duration;
@@ -347,6 +348,23 @@ public final class RddJobs {
 
   private static scala.collection.mutable.Map<Object, MapStatus[]> lists() {
     return ((MapOutputTrackerWorker) SparkEnv.get().mapOutputTracker()).mapStatuses();
+  }
+
+  /** For SQL. Until the gate is open, the task waits there once it has committed its files. */
+  public static String waitAfterCommit(String gate, long number) {
+    if (number < 2) {
+      TaskCompletionListener wait =
+          task -> {
+            try {
+              Files.writeString(Path.of(gate, task.partitionId() + ".waiting"), "");
+              waitAt(gate);
+            } catch (Exception e) {
+              throw new IllegalStateException(e);
+            }
+          };
+      TaskContext.get().addTaskCompletionListener(wait);
+    }
+    return "";
   }
 
   /** Makes the calls of a rollback and of a migration, for the application's first map. */

@@ -155,6 +155,17 @@ def changed_rows_are_in_state_store(ordeal: Ordeal) -> None:
         counted(app.run(("empty_batch", str(gate))), ROWS)
 
 
+def changed_rows_were_committed(ordeal: Ordeal) -> None:
+    """Tasks die between their commit and their result. One's partition is then empty, so its file stays."""
+    bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)
+    gate = halves.new_gate(bed)
+    app.start(("written", ROWS, str(gate)))
+    halves.await_tasks(gate, 2)
+    lose_executors(bed, app, *bed.workers)
+    (gate / "open").touch()
+    halves.stopped_for_its_rows(app.finish())
+
+
 def plan_has_dropped_limit(ordeal: Ordeal) -> None:
     """No task has read the rows that change. The job goes on if there are as many as before."""
     bed, app = ordeal.bed, halves.application(ordeal, SETTINGS)

@@ -184,6 +184,22 @@ class ListingJobs(EtlJobs):
         self._kept.processAllAvailable()
         return [str(tuple(self._found))]
 
+    def written(self, rows: int, gate: str) -> list[str]:
+        """Rows go to two tasks that write files, or to the first alone once that has committed."""
+
+        def choose(number: int) -> int:
+            # Spark hashes 2 to partition 0, and 0 to partition 1.
+            return 2 if number % 2 or Path(gate, "0.waiting").exists() else 0
+
+        key = f.udf(choose, "int").asNondeterministic()("id").alias("key")
+        dealt = (
+            self.spark.range(0, rows, 1, WIDTH).select("id", key).repartition(2, "key")
+        )
+        held = f.reflect(f.lit("RddJobs"), f.lit("waitAfterCommit"), f.lit(gate), "id")
+        dealt.select("id", held.alias("held")).write.parquet(f"{gate}.output")
+        found = self.spark.read.parquet(f"{gate}.output").collect()
+        return each_once([it.id for it in found])
+
     def limited(self, gate: str, grows: bool) -> list[str]:
         """Its plan drops the limit, while a shuffle of 60 rows waits for the other branch."""
 

@@ -672,6 +672,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     listing.changed_rows_would_be_stored: 4,
     listing.list_is_fetched_again: 4,
     listing.list_comes_late: 3,
+    listing.changed_rows_were_committed: 3,
     listing.changed_rows_are_in_state_store: 4,
     listing.cleaned_shuffle_was_cached: 4,
     listing.empty_maps_outlive_executors: 4,

@@ -81,6 +81,9 @@ final class Readers {
         redoneFor = changedAt;
         outdate.accept(reading.date);
       }
+    } else if (stage.commitsFiles()) {
+      // Spark forgets a commit whose task has failed, so each reader may have made one.
+      noteResults(reading);
     }
     return new Admitted(superseded);
   }

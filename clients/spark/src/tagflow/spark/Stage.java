@@ -12,6 +12,8 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.command.DataWritingCommand;
 import scala.Option;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.StageAttempt;
@@ -103,6 +105,13 @@ final class Stage {
   String property(String key, String standard) {
     var properties = tasks.taskSet().properties();
     return properties == null ? standard : properties.getProperty(key, standard);
+  }
+
+  /** Whether it is of a query whose tasks each commit files, which stay if the task then dies. */
+  boolean commitsFiles() {
+    String query = property(SQLExecution.EXECUTION_ID_KEY(), null);
+    var execution = query == null ? null : SQLExecution.getQueryExecution(Long.parseLong(query));
+    return execution != null && execution.optimizedPlan() instanceof DataWritingCommand;
   }
 
   int tasksLeft() {
