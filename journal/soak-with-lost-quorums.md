@@ -186,6 +186,13 @@ Once failed coflows served one version, 5 of the next 3,600 failed:
 
 Of the fresh seeds, 4091000258 and 4091000588 showed [a false cause](bugs/refuser-is-said-to-leave-with-flows.md), and 91000587 more hosts that had missed a growth.
 
+In all, 7 of about 10,700 fresh seeds failed, in all ranges and on four builds. None lost data or gave wrong bytes. Seed 4091000934 was that false cause again, and 4091000804 [a wait for a drained steward](bugs/verdict-waits-for-drained-steward.md). Two of the last 3,300, just before 3622c62f, were only glanced at:
+
+| Seed | What shows |
+|---|---|
+| 93000277 | Two hosts restart on copies as their groups shrink to three voters, and wait for `restore accept`. Our guess is that the soak took more state than it may |
+| 4093000071 | A leaver's backup returns after its removal, and a coflow fails with `host_lost` for that host's flows |
+
 ### The copy of an unfinished move
 
 A move from an open coflow takes some flows of a lot, and a sender restarts. The receiver, a sibling's holder and the sources are then lost. The heir's copy is right, and its read gives `data_lost` with a pointer to `tagflow rescue`.
