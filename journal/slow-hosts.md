@@ -32,11 +32,28 @@ A peer learns that a host is behind from its first answer, which waits in the sa
 
 ## Results
 
-With slow senders, 200 stages took 48 s ten at a time and 32 s at once, in one run on a busy machine. No socket dropped a datagram.
+`repeats_and_detours_keep_slow_hosts_slow`, with one run for each row, on a busy machine. The aim is a ratio of 1.2, for as many stages. No socket dropped a datagram, no host was blamed, and all that was read back was right.
+
+| Slow hosts | Host timeout | Ten at a time | At once | Refused | Ratio | Build |
+|---|---|---|---|---|---|---|
+| Senders, before | 60 s | 70 s | 29 to 70 stages in 95 s | 0 | | |
+| Senders | 60 s | 48 s | 32 s | 0 | 0.67 | The first draft |
+| Senders | 15 s | 53 s | 53 s | 0 | 1.0 | With patient offers, below |
+| Receivers, before | 60 s | 173 stages in 92 s | 13 stages in 95 s | 0 | | |
+| Receivers | 60 s | 90 s | 108 s | 5 | **1.23** | As kept |
+| Receivers | 15 s | 71 s | 97 s | 4 | **1.39** | As kept |
+
+**Slow receivers miss the aim.** Each is first contacted by about 400 peers at once, which know nothing of its queue until it answers. That fills its socket with 20 s of work. It then reads about eight offers and ten pings for each flow, since an offer lapses after at most a second. With the short timeout, repeats also come closer together as a verdict nears.
+
+In memory, a host that takes 30 ms for each packet is a member of 99 complete stages, each with a steward of its own. Twenty more stages take it 32 s, and took 694 s. Probes still keep it a little behind, since only that slows them.
+
+In the simulator, the means of `rack`, `blocks` and `volleys` are the same, and control bytes rise by under 1%.
 
 ## What failed
 
 - **Holding repeats for the peer's strain.** Loss causes strain too, and the holds added to it: at 30% loss a call went unanswered for 20 s. So a host also tells the strain of its first sendings alone, in one more byte.
+- **Patient offers,** which wait for as long as their receiver says that it is behind. With slow receivers the ratio was 0.73 in a run whose healthy hosts were short of CPU too, and 1.36 with the short timeout. That shows no sure gain, so they were left out. They are the next thing to try.
+- **The script's burst as a test in memory.** With 100 hosts the old code passed it too, so it was removed.
 - **Backing off while no peer is heard.** A steward that had been cut off for 18 s came back too late for its waiter's call. Two tests showed it.
 - **Spacing probes by an old excuse.** A death 10 s after an overload took 8 s to blame, where 6 are allowed. Hence the word that a host has caught up.
 - **Ignoring repeats on a detour.** If that has died, the repeats are the only sign, so they are answered.

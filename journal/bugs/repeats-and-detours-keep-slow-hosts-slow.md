@@ -6,4 +6,4 @@
 
 **Fix.** What a peer is sent falls as its answers get later. [slow-hosts.md](../slow-hosts.md) has the rules, and what they cost.
 
-**Tests.** `repeats_and_detours_keep_slow_hosts_slow`, and `a_burst_costs_slow_hosts_under_twice_what_its_stages_do_a_few_at_a_time`.
+**Tests.** `repeats_and_detours_keep_slow_hosts_slow`, and `the_probes_for_complete_stages_leave_a_slow_host_time_for_new_ones`.

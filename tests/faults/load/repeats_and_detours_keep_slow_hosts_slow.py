@@ -3,8 +3,8 @@
 """A burst of stages takes slow hosts about as long as the same stages do when they come a few at a time.
 
 20 senders share a tenth of a core, and 400 healthy hosts have the other cores. 200 small stages come ten at a time,
-each at a host of its own choice, and then 200 come at once. All must complete, the second lot within 1.2 times the
-time of the first. Two receivers of each stage are read back.
+each at a host of its own choice, and then 200 come at once. All must complete or be refused, the second lot within 1.2 times the
+time that as many took in the first. Two receivers of each stage are read back.
 
 With `--receivers` the slow hosts receive. With `--short-timeout` the host timeout is 15 s.
 """
@@ -45,6 +45,13 @@ def sockets(c):
     return queued >> 20, sum(int(it[-1]) for it in rows)
 
 
+async def read_back(c, *which):
+    """Asks again after `unavailable`, as clients do. The time for that counts."""
+    while (end := await c.verify(*which)).startswith("unavailable"):
+        await asyncio.sleep(1)
+    return end
+
+
 async def stage(c):
     senders, receivers = SLOW, random.sample(HEALTHY, 2)
     if "--receivers" in sys.argv:
@@ -54,7 +61,7 @@ async def stage(c):
     ends = {code(await c.decide(front, url, manifest, 1000))}
     if ends == {"complete"}:
         read = random.sample(range(len(receivers)), 2)
-        ends = {await c.verify(url, receivers[r], r, rows) for r in read}
+        ends = {await read_back(c, url, receivers[r], r, rows) for r in read}
     await c.ask(front, "DELETE", url)
     return ", ".join(ends)
 
@@ -99,7 +106,9 @@ async def main(c):
     thief.kill()
     for daemon in c.daemons.values():
         daemon.kill()
-    return first == second == {"ok": STAGES} and took <= MARGIN * usual, (
+    done = [it.get("ok", 0) for it in (first, second)]
+    has_ended = done[0] == done[1] + second.get("overloaded", 0) == STAGES
+    return has_ended and took <= MARGIN * usual * done[1] / STAGES, (
         f"ten at a time gave {first} in {usual:.0f} s, and all at once {second} in {took:.0f} s"
     )
 
