@@ -38,4 +38,4 @@ The latest sender's offer and data add twice its delay to any design. At 0.4 Gbp
 **Cost.** Rack on seeds 301 and 302, cut to 150 stages, is unchanged without racks. In racks of 12 its mean went from 1,672 to 1,714 ms and from 997 to 844, and with stale views from 1,658 to 1,579 and from 841 to 844. Control bytes
 moved by 0.01% of a link at most.
 
-**Not done.** A sender's offers to late receivers are still set apart only by their answers. On real machines [the wide stage gained only 11%](where-the-time-goes.md#the-second-run), with other changes and less noise, so this was not its main cause.
+**Not done then.** A sender's offers to late receivers were set apart only by their answers, until [a later change](noisy-hosts.md). On real machines [the wide stage gained only 11%](where-the-time-goes.md#the-second-run), with other changes and less noise, so this was not its main cause.
