@@ -120,6 +120,9 @@ mod tests {
         tended.send(0, flow);
         let (offers, bearings) = tended.poll(0);
         assert!(offers.len() == 1 && bearings.has_flows);
+        let late = tended.next_deadline().expect("the offer may be late");
+        tended.handle_timeout(late);
+        assert!(tended.poll(late).0.is_empty() && tended.next_deadline() > Some(late));
         let due = tended.next_deadline().expect("the offer may be lost");
         assert!(tended.poll(due).0.is_empty());
         tended.handle_timeout(due);
