@@ -40,6 +40,9 @@ Simulated, in ms, on a draft that had a switch for each rule. The stage has 1,00
 | With passed answers in the common timeout | 910 | 1.0% | 122 |
 | The final rules | 1,013 | 2.3% | 128 |
 
+On another workload of that shape, seven fresh seeds of the noise took 1,193 to 1,341 ms before. Six now take 752 to 816, and one 1,380, for a cause that we did not find. A fresh stream went from 186 to 153, and a stage of
+4,000 by 40 from 6,970 to 3,592, for an ideal of 2,663.
+
 So the stretch is most of the gain. Setting apart is what cures [stuttering receivers](bugs/stuttering-peers-idle-a-healthy-link.md).
 
 On 1,050 real daemons, with one run each on the same machines, the stream's mean fell from 170 to 109 and 126 ms for a limit of 37. A stage of 40 kB flows fell from 4,009 to 3,351 and 3,265.
@@ -66,7 +69,11 @@ A first stage of 10 kB flows did not gain: 1,900 ms became 2,410 and 2,050. The 
 Simulated means in ms, before and after. `rack` on a fresh seed: 602 and 601, under `fifo-lm` 1,036 and 1,036, and under `fair` 1,508 and 1,510. On seed 1, `crowd` takes 1,132 and 1,133, `blocks` 26.6 and 26.6,
 and `volleys` 13.6 and 13.6. Control bytes moved by 0.01% of a link at most.
 
-Late senders can now bring more than a switch's queue holds. In the noisy stream the queues dropped 865 datagrams, where they dropped 27, and in `blocks` 2,935 for 2,341.
+In racks of 12, that seed of `rack` went from 2,988 to 3,245, and to between 2,673 and 3,168 with various rules left out. Four shorter workloads went from 4,501 to 4,373 in their geometric mean, so that is probably
+the usual scatter in racks. They lose 6.1 to 6.9% of their bytes, where they lost 5.9 to 6.2. `scripts/holds.py` meets its bounds on round trips, loss and shallow queues. It misses two on control bytes at
+100 Mbit/s, with 1.12 and 1.10%, as it did before. Its checks of stale views and waits, and the trace, were not run.
+
+Late senders can now bring more than a switch's queue holds. In the noisy stream the queues dropped 865 datagrams, where they dropped 27. On a fresh seed it was 1,933 for 8, and in `blocks` 2,935 for 2,341.
 While several peers are late, a lost tail takes up to 100 ms to repair.
 
 ## What stands in the way
