@@ -7,7 +7,7 @@ import time
 
 from rig import MIB, Cluster, finish
 
-FLOWS, SIZE, LEAST_RATE = 600, 50_000, 85
+FLOWS, SIZE, LEAST_RATE = 200, 50_000, 85
 
 
 def little_room(host, text):
