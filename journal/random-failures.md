@@ -80,3 +80,10 @@ The fabric bound a socket for each of the 1,024 hosts that might join. The defau
 `drain_returns_after_taking_another_batch` slept 0.15 s after the host's count fell to 0, added a batch, and required that the command was still running.
 The command ends 0.25 to 1.4 s after that count (twelve runs), so the set-up lost its race in one run of six on a busy machine. The product was right each time.
 The command's calls now pass a relay, which holds its question about the votes until the batch is in. Ten runs of ten pass. In both forms the host refuses the batch, as 0.7.0 does.
+
+## A replay that ended with 4,096 bytes
+
+`a_replay_with_seeded_faults_keeps_every_promise` failed once, with "host 5 still holds 0 coflows and 4096 bytes". The same command then failed in 4 of 282 runs, and in 1 of 112 on 785fc937.
+All four disks that were kept had a `.kept-from-` file. That plan flips bits in host 5's files. If they hit its journal and a segment's table, the start keeps what it cannot account for, as the store's fourth invariant demands. So the product was right, and the check asked for more than is promised.
+
+The replay now does what the manual tells an operator: it removes those files and restarts the host. It does so only on a disk that it has corrupted, and every host must still end with no byte.

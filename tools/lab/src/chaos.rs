@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tagflow_api::HostInfo;
-use tagflow_fabric::model::{Cut, Faults};
+use tagflow_fabric::model::{Cut, Faults, HostId};
 use tagflow_measure::history::{Budget, Disk, Event, Fault, FaultKind, Plan};
 
 use crate::cluster::{Cluster, Options};
@@ -156,6 +156,9 @@ fn apply(cluster: &Cluster, fault: &Fault, rng: &mut Rng) -> Result<()> {
 
 /// What hosts go on holding although every coflow has been released. `meanwhile` runs while any does.
 pub async fn leftovers(cluster: &Cluster, meanwhile: impl AsyncFn()) -> Result<Vec<Event>> {
+    for host in cluster.options().local_hosts() {
+        free_kept_bytes(cluster, host)?;
+    }
     let start = Instant::now();
     let mut events = Vec::new();
     for host in cluster.options().local_hosts() {
@@ -170,6 +173,17 @@ pub async fn leftovers(cluster: &Cluster, meanwhile: impl AsyncFn()) -> Result<V
         }
     }
     Ok(events)
+}
+
+/// A start with a damaged journal keeps what it cannot account for. This frees that, as an operator would.
+fn free_kept_bytes(cluster: &Cluster, host: HostId) -> Result<()> {
+    let marks = cluster.disk(host).kept_after_corruption()?;
+    if !marks.is_empty() {
+        cluster.kill(host)?;
+        marks.iter().try_for_each(std::fs::remove_file)?;
+        cluster.restart(host)?;
+    }
+    Ok(())
 }
 
 fn held(info: &HostInfo) -> Option<String> {

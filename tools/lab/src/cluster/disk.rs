@@ -68,7 +68,20 @@ impl Disk {
                 flip_bit(&file, rng)?;
             }
         }
-        Ok(())
+        fs::write(self.corruption_mark(), "")
+    }
+
+    /// The files by which a start has kept bytes that it could not account for, if the disk has been corrupted.
+    pub fn kept_after_corruption(&self) -> io::Result<Vec<PathBuf>> {
+        let was_corrupted = self.corruption_mark().exists();
+        let is_mark = |name: &OsStr| name.as_encoded_bytes().starts_with(b"kept-from-");
+        let mut marks = files(&self.0)?;
+        marks.retain(|path| was_corrupted && path.extension().is_some_and(is_mark));
+        Ok(marks)
+    }
+
+    fn corruption_mark(&self) -> PathBuf {
+        self.0.with_extension("corrupted")
     }
 
     fn aside(&self) -> PathBuf {
