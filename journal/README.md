@@ -10,6 +10,11 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 |---|---|---|
 | The whole | [where-the-time-goes.md](where-the-time-goes.md) | The phases, the tail and the limit of the main job, on 4,250 real hosts |
 | | [speed-beside-0.6.0.md](speed-beside-0.6.0.md) | Six cases in turn with 0.6.0, after the first work on speed |
+| | [noisy-hosts.md](noisy-hosts.md) | Credit among noisy hosts |
+| | [slow-hosts.md](slow-hosts.md) | What is sent to a host that is short of CPU |
+| | [overload-of-many-hosts.md](overload-of-many-hosts.md) | Refusing overload that enters at many hosts |
+| | [steps.md](steps.md) | A steward works in steps |
+| | [dating-a-share.md](dating-a-share.md) | Whether an earlier boot has had a share |
 | | [shared-disk.md](shared-disk.md) | Why a shared disk's times swing tenfold |
 | | [shelved-work.md](shelved-work.md) | What 0.8.0 takes from two unreleased trees, and what it leaves |
 | | [tests-of-the-fixes.md](tests-of-the-fixes.md) | What testers found in the fixes of 0.8.0, what they did not try, and their leads |

@@ -28,7 +28,7 @@ Those entries describe `d7d1c3d5`, so they also name its features, and their fig
 |---|---|
 | A group of six goes on without an [absentee](absentees.md) | Its own model has a counter-example within the guarantees, and it narrowed assumption A1 to exclude that |
 | [Acknowledgements at leisure](quiet-stages.md) | Its own figures show no gain: 3.38 ms against 3.31 on a disk, and 2.53 against 2.41 in memory. It adds a state to every link |
-| A transient host leaves a wide submission to a keeper | Without hints it waits for a keeper that is long dead |
+| A transient host leaves a wide submission to a keeper | Without hints it waits for a keeper that is long dead. [Another design](cold-sessions.md#the-keeper-as-steward-again) has since replaced it |
 | Five new excuses of the soak, and the judge's `MoveAtRisk` | Each needs a review of its own |
 | The pages of figures | They are of a build with the features, laid out by a profile |
 | One command for the packages, the chart on kubelets, and the tier's losses | They are new tools, or need spares |
