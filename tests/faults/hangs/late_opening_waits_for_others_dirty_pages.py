@@ -4,9 +4,11 @@
 Another program has 150 MB to write to a disk that takes 5 MB/s, and the host timeout is 10 s. A late source with a hole is renamed
 into place, and 40 calls name synced files while their sender is paused. A `final` file follows. All must complete.
 Then the disk hangs, and a source that waits for its proof must fail. It needs root, FUSE and a loop device.
+With --timed the `final` file has 3 s.
 """
 
 import os
+import sys
 import time
 import types
 from collections import Counter
@@ -43,7 +45,10 @@ with Cluster(4) as c:
         os.rename(draft, disk.point + "/late")
         calls = missed_calls(paths)
         time.sleep(6)
+        began = time.time()
         got = {"final": Call(c, one_flow(final, final=True)).end(DATA)}
+        if (took := time.time() - began) > 3 and "--timed" in sys.argv:
+            got["final"] += f" after {took:.1f} s"
         time.sleep(9)
         disk.answers = gate
         got["missed"] = Counter(it.end(DATA) for it in calls)

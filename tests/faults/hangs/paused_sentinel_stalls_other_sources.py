@@ -2,10 +2,12 @@
 """docs/sources.md: a `final` source needs no proof against power cuts, so it waits for no sentinel.
 
 The sender's sentinel is paused, and 40 unbound sources are opened late. A synced `final` file must then complete before it wakes.
+With --timed it has 3 s.
 """
 
 import os
 import signal
+import sys
 import time
 from collections import Counter
 
@@ -21,7 +23,10 @@ with Cluster(4) as c:
         calls = [Call(c, one_flow(c.file(new_id(), DATA))) for _ in range(40)]
         time.sleep(AWAY_S)
     time.sleep(6)
-    end = Call(c, one_flow(sync(c.file("final", DATA)), final=True)).end(DATA)
+    final, began = sync(c.file("final", DATA)), time.time()
+    end = Call(c, one_flow(final, final=True)).end(DATA)
+    if (took := time.time() - began) > 3 and "--timed" in sys.argv:
+        end += f" after {took:.1f} s"
     signal_sentinel(c, signal.SIGCONT)
     ends = Counter(it.end(DATA) for it in calls)
 finish(

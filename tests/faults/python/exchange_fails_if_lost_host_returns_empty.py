@@ -6,7 +6,7 @@ Its machine reboots, and is back with an empty scratch disk: no store, and no ma
 That takes 10 s, and up to 30 s more while the shuffle still waits for it.
 The engine writes the last map, and calls `finish`.
 Expected: `MapsLostError` names host 3's map, or the shuffle goes on in some other way.
-With --control host 3 stays down.
+With --control host 3 stays down. With --on-time it is back after just 10 s, and with --at-once after 1 s.
 """
 
 import glob
@@ -39,8 +39,9 @@ def reboot():
     # The rig's hosts share a root, and these are the files of host 3.
     for path in glob.glob(c.root + "/tagflow.*/3-*"):
         os.unlink(path)
-    time.sleep(10)
-    until(lambda: not clients[0].status(shuffle.coflow).troubles, 30)
+    time.sleep(1 if "--at-once" in sys.argv else 10)
+    if not {"--at-once", "--on-time"} & set(sys.argv):
+        until(lambda: not clients[0].status(shuffle.coflow).troubles, 30)
     if "--control" not in sys.argv:
         c.start(3)
 

@@ -35,6 +35,7 @@ def first(table):
         frame = table.to_pandas()
     except TypeError as error:
         assert {"--index", "--list"} & set(sys.argv) and "types_mapper" in str(error)
+        assert "--control" not in sys.argv
         frame = table.to_pandas(ignore_metadata=True, types_mapper=pd.ArrowDtype)
     value = frame.reset_index()["id"][0]
     return int(value[0] if "--list" in sys.argv else value)

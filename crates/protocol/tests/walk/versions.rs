@@ -328,23 +328,27 @@ fn a_host_whose_version_is_chosen_at_any_moment_of_its_drain_stays_until_it_is_c
         let mut read = (pause < 50 * HOP).then(|| c.start(R, id, Call::Locate { flow: FLOW }));
         c.sleep((50 * HOP).saturating_sub(pause));
         walk.w.set_moving(R, true);
-        let (until, c) = (walk.w.c.now + 10 * SECOND, &mut walk.w.c);
+        let (began, c) = (walk.w.c.now, &mut walk.w.c);
         let mut left_behind = None;
         c.sleep(pause.saturating_sub(50 * HOP));
         let read = read.get_or_insert_with(|| c.start(R, id, Call::Locate { flow: FLOW }));
-        while c.step(until) {
+        while c.step(began + 10 * SECOND) {
             if c.hosts[&R].stats().coflows_unmoved == Some(0) && left_behind.is_none() {
                 let others = c.disks.iter().filter(|it| *it.0 != R);
                 let copies = others.flat_map(|it| it.1.flows.values());
                 let copies = copies.filter(|it| it.key.with_copy(0).flow == FLOW);
-                left_behind = Some(Vec::from_iter(copies.filter_map(|it| it.sums?.digest)));
+                let digests = Vec::from_iter(copies.filter_map(|it| it.sums?.digest));
+                left_behind = Some((digests, c.now - began));
             }
         }
-        let left_behind = left_behind.unwrap_or_else(|| panic!("{pause} ns, {sync} ns"));
+        let (left_behind, took) = left_behind.unwrap_or_else(|| panic!("{pause} ns, {sync} ns"));
         let served = match c.take_reply(*read) {
-            Some(Response::Located(it)) => it.digest,
+            Some(Response::Located(it)) => Some(it.digest.unwrap()),
             _ => None,
         };
+        // Only a copy takes longer.
+        let is_prompt = served.is_some() || took <= 3 * SECOND;
+        assert!(is_prompt, "{pause} ns, {sync} ns: {took} ns");
         let is_kept = served.is_none_or(|it| left_behind.contains(&it));
         assert!(is_kept, "{pause} ns, {sync} ns");
         firsts.insert(served.is_some());

@@ -44,3 +44,22 @@ fn bytes_that_never_come_soon_cease_to_count() {
         |ms| (coflows.due_before(ms * MILLISECOND, coflows.slot(giant).unwrap())).is_some();
     assert_eq!([15, 25].map(is_due_at), [true, false]);
 }
+
+#[test]
+fn so_do_bytes_that_only_trickle_in() {
+    let mut net = Net::new(Policy::FifoTiers, 9, 1);
+    net.dead.push(7);
+    net.stopped.extend(SENDERS.map(|host| (host, Vec::new())));
+    net.start(&[1, 2, 3, 4, 5, 6, 7], &[0], RATE / 50 / 7);
+    let giant = net.start(&[8], &[0], RATE).ticket;
+    let mut is_due = Vec::new();
+    for host in SENDERS {
+        for (from, packet) in net.stopped.remove(&host).unwrap() {
+            net.deliver(from, host, packet);
+        }
+        net.run_until(u64::from(host) * 15 * MILLISECOND);
+        let coflows = &net.hosts[0].common.coflows;
+        is_due.push((coflows.due_before(net.now, coflows.slot(giant).unwrap())).is_some());
+    }
+    assert_eq!(is_due, [true, true, true, true, true, false]);
+}
