@@ -4,7 +4,7 @@
 
 20 senders share a tenth of a core, and 400 healthy hosts have the other cores. 200 small stages come ten at a time,
 each at a host of its own choice, and then 200 come at once. All must complete or be refused, the second lot within 1.2 times the
-time that as many took in the first. Two receivers of each stage are read back.
+time that as many took in the first, and within 90 s. Two receivers of each stage are read back.
 
 With `--receivers` the slow hosts receive. With `--short-timeout` the host timeout is 15 s.
 """
@@ -23,6 +23,7 @@ from rig import finish, new_id
 from rigs.crowd import Fleet, code
 
 HEALTHY, SLOW, STAGES, MARGIN = range(400), range(400, 420), 200, 1.2
+PATIENCE = 90
 # It takes 9 ms of every 10 from one core, as a busy neighbour would.
 THIEF = """
 import os, sys, time
@@ -108,7 +109,7 @@ async def main(c):
         daemon.kill()
     done = [it.get("ok", 0) for it in (first, second)]
     has_ended = done[0] == done[1] + second.get("overloaded", 0) == STAGES
-    return has_ended and took <= MARGIN * usual * done[1] / STAGES, (
+    return has_ended and took <= min(MARGIN * usual * done[1] / STAGES, PATIENCE), (
         f"ten at a time gave {first} in {usual:.0f} s, and all at once {second} in {took:.0f} s"
     )
 

@@ -265,3 +265,40 @@ fn the_probes_for_complete_stages_leave_a_slow_host_time_for_new_ones() {
     let took = (cluster.now - began) / MILLISECOND;
     assert!(took < 120_000, "{took} ms");
 }
+
+/// How long 200 stages from two slow senders take, with so many at a time, and the control bytes that one of them gets.
+fn stages_of_slow_senders(at_once: usize, host_timeout: Nanos) -> (Nanos, u64) {
+    let limits = Config {
+        host_timeout,
+        ..Config::default()
+    };
+    let mut cluster = Cluster::with(100, limits);
+    cluster.sleep(10 * SECOND);
+    (cluster.network.starved).extend([0, 1].map(|host| (host, 10 * MILLISECOND)));
+    let received = |it: &mut Cluster| it.on(0, |host, _| host.stats().bytes_received);
+    let (began, before) = (cluster.now, received(&mut cluster));
+    for stages in Vec::from_iter(0..200).chunks(at_once) {
+        let calls = Vec::from_iter(stages.iter().map(|n| {
+            let [front, a, b] = [1, 3, 5].map(|step| 2 + (n * step + step) % 98);
+            let id = cluster.id();
+            let submit = cluster.start(front, id, whole(shuffle(&[0, 1], &[a, b])));
+            (front, id, submit)
+        }));
+        for (front, id, submit) in calls {
+            cluster.finish(submit);
+            let verdict = cluster.ok(front, id, Call::Wait).verdict;
+            assert_eq!(verdict, Some(Verdict::Complete));
+            cluster.start(front, id, Call::Release);
+        }
+    }
+    (cluster.now - began, received(&mut cluster) - before)
+}
+
+/// Here a repeat takes a host as long to read as a message does, and a batch of them saves nothing.
+#[test]
+fn a_burst_costs_slow_hosts_under_twice_what_its_stages_do_a_few_at_a_time() {
+    for host_timeout in [60 * SECOND, 15 * SECOND] {
+        let [few, all] = [4, 200].map(|at_once| stages_of_slow_senders(at_once, host_timeout));
+        assert!(all.0 < 2 * few.0 && all.1 < 2 * few.1, "{few:?} {all:?}");
+    }
+}
