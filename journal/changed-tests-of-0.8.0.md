@@ -2,7 +2,7 @@
 
 When a test fails, the system is fixed. A test that is itself wrong is replaced with one as strict. This is a model's review, by one that wrote none of the changes.
 
-It covers 5052770d to df841707. **Every ruling comes from reading.** Nothing was built or run, and no replacement has been applied or tried.
+Its first part covers 5052770d to df841707. **Every ruling there comes from reading.** [Later changes](#the-changes-after-785fc937) have a section of their own.
 
 ## Rulings
 
@@ -68,10 +68,45 @@ A second model read two later changes: the fifth's replacement, and the [excuse 
 A third read the relay in [`drain_returns_after_taking_another_batch`](random-failures.md#a-drain-that-ended-before-its-batch). It is as strict: the batch still comes after the count of 0 and before the command's last word, now in every run.
 Both forms passed on any refusal, and on a command that failed. The script now wants the command to succeed, and the refusal to be `draining`. Ten runs of ten pass.
 
+## The changes after 785fc937
+
+A fourth model, which wrote none of them, read these and ran what the tables say, on three cores of a busy machine. It also read the changed walk and the scripts on slow proofs, which the first review had left.
+
+| What changed | Ruling |
+|---|---|
+| `read_table_rounds_ids_beside_nulls` takes a `TypeError` for an index or lists | Ordered, by the client's manual. The exact ID is still required |
+| The scripts on slow proofs have no 8 s for a source that needs a proof | Ordered, by `sources.md`, and a known issue |
+| `most_takeovers`: 200 at each host, for 600 in all | Ordered. `limits.md` allows each of four hosts 178. It is stricter for any one host |
+| `mended_split_leaves_coflows_unavailable` repeats its command, and waits for one cluster | Ordered, by step 4 in `failures.md`. The old form failed one run of three, and the new one none of thirteen. No split forms now, so the remedy for one is untested |
+| A replay removes `.kept-from` files before it counts leftovers | Ordered, by a known issue, and only on a disk that it has corrupted. The restart would also hide a leak in that host's memory, in about one run of seventy |
+| Soak: drafts in keepers' records, and a status after 7.5 s | As strict. Each excuse keeps its condition, and gets the fact that it lacked |
+| Soak: `may_be_forgotten`. `checks/`: `upgrade_explains` | Stricter |
+| `overload_of_many_hosts_is_not_refused`, `nor_is_a_slow_disk_under_hundreds_of_coflows`, removed marks of failure | Stricter |
+| `drain_returns_after_taking_another_batch` | Stricter. The host refused the batch in both runs, as it did in the old form |
+| `keepers_whose_clocks_stay_...`: 25 hours, for 7 | Stricter. The old case is now a test that must pass |
+| `waiting_kept_sources_starve_other_tenant` is unmarked, and quiet | As strict. CI runs a smaller script of the same fault |
+| `nothing_is_given_up_on_...`, `a_transport_that_was_at_rest_...` | As strict, for a changed design. Each adds a step with no lapse, and still wants the lapse |
+| `the_earlier_copy_is_known_though_...` wipes a sibling's holder | As strict. Every assertion stays |
+| `unsynced.rs`, `upload.rs`, `rescue.rs`, `wide.rs`, `read_anywhere_idles_...`, `repeated_share_...`, Spark's `halves.py` and `ObjectCheck` | As strict |
+| Half of the walks and a third of the soak's seeds take the shortest steps | The checks stay, but each walk has only one of the two forms. With the halves swapped, 94 of the 95 tests passed once. `every_short_walk_keeps_the_promises` was stopped unfinished |
+
+These were weaker.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `a_flood_is_limited_though_none_of_it_has_ended` | 150 became 300 for one receiver | The product admits 285. The old test is back as `a_flood_to_one_receiver_is_limited_as_soon_as_one_to_three`, and is expected to fail |
+| `exchange_fails_if_lost_host_returns_empty` | The host waited for the shuffle, and did not return after 10 s | The old timing passed six runs of six. It is close to the fix's own, so it is the quiet `exchange_outlasts_host_that_returns_empty_in_ten_seconds`. A return after 1 s failed all of 13, and is expected to fail |
+| `read_table_rounds_ids_beside_nulls` | Its control took the error too | It does not |
+| `..._stays_until_it_is_copied` | A host that served nothing had 10 s to be let go, for 3. A read with no digest passed | Both checks are back, and pass |
+| The scripts on slow proofs | The `final` source's 3 s. It could have waited until the others failed | Two quiet scripts, `final_source_is_prompt_...`, have that limit. Each passed three runs of three |
+| `bytes_that_never_come_soon_cease_to_count` | Its earlier end is stricter, but nothing reached a claim's longest life | `so_do_bytes_that_only_trickle_in` does, and passes |
+| `a_burst_costs_slow_hosts_under_twice_...` | It was deleted, since it passed before the fix too | It is back as a guard, and passes |
+| `repeats_and_detours_keep_slow_hosts_slow` | Its 90 s became a ratio, which allowed 300 s | It has both limits. `burst_keeps_slow_receivers_slow` runs the case that is expected to fail. **Neither was run after this change**, since they need a quiet machine |
+
 ## Not checked
 
-- Later changes: `..._stays_until_it_is_copied` in `walk/versions.rs`, and the scripts on slow proofs, which dropped their finders' limits of 3 and 8 s.
-- Unit tests inside `src`, beyond a search for removed assertions and tests. Two assertions left the product itself: "a sheaf is offered once" and "each call has a place of its own".
+- The finders' own scripts on slow proofs, which were not kept. The 3 s are taken to have been for the `final` source, and the 8 s for the others.
+- Up to 785fc937, unit tests inside `src`, beyond a search for removed assertions and tests. Two assertions left the product itself: "a sheaf is offered once" and "each call has a place of its own".
 - The golden files, and whether new tests fail on 0.7.0. The successors of deleted tests were judged mostly by their names.
 - Spark's `application.py`, `install.py`, `jobs.py`, `row_jobs.py`, `study.py`, `versions.py`, `width.py` and `RddJobs.java`.
 - The benchmark's stages now allow unbound sources. That is no test, but its figures cannot be compared with earlier ones.
