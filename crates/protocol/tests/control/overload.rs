@@ -454,3 +454,61 @@ fn nor_do_many_dead_hosts_or_a_slow_disk_pass_for_overload_in_a_large_cluster() 
     cluster.queued.insert("data-1".into(), 3 * SECOND / 5);
     assert_eq!(refusals_beside(&mut cluster, 1, false), (0, 0));
 }
+
+/// Submits 600 coflows at one host in 6 s, doing `meanwhile` before each. None may be refused as overload.
+#[track_caller]
+fn assert_no_overload(cluster: &mut Cluster, at: HostId, meanwhile: impl Fn(&mut Cluster, usize)) {
+    let submit = |n| {
+        meanwhile(cluster, n);
+        cluster.sleep(SECOND / 100);
+        let id = cluster.id();
+        cluster.start(at, id, open())
+    };
+    for request in Vec::from_iter((0..600).map(submit)) {
+        let answer = cluster.finish(request);
+        let is_refused = matches!(&answer, Response::Error(it) if it.code == Code::Overloaded);
+        assert!(!is_refused, "{answer:?}");
+    }
+}
+
+#[test]
+fn coflows_that_wait_for_dead_or_restarting_keepers_are_no_flood() {
+    for period in [60, 150, 1_000] {
+        let mut cluster = Cluster::new(3);
+        assert_no_overload(&mut cluster, 2, |cluster, n| match n % period {
+            0 => (0..2).for_each(|host| cluster.kill(host)),
+            it if it == period - 5 => (0..2).for_each(|host| cluster.boot(host)),
+            _ => {}
+        });
+    }
+}
+
+#[test]
+fn nor_are_those_whose_keepers_run_but_cannot_vote() {
+    for size in [3, 6] {
+        let mut cluster = Cluster::new(size);
+        cluster.submit(0, shuffle(&[1], &[0]));
+        cluster.sleep(SECOND);
+        (0..size).for_each(|host| cluster.kill(host));
+        cluster.copies = (1..size).collect();
+        (0..size).for_each(|host| cluster.boot(host));
+        assert_no_overload(&mut cluster, 0, |_, _| {});
+    }
+}
+
+#[test]
+fn a_flood_that_waits_only_for_busy_keepers_is_limited() {
+    for relay_time in [MILLISECOND / 2, 5 * MILLISECOND] {
+        let mut cluster = Cluster::new(3);
+        cluster.network.relay_time = relay_time;
+        let is_refused = |_: &usize| {
+            let id = cluster.id();
+            let request = cluster.start(0, id, open());
+            let reply = cluster.take_reply(request);
+            cluster.sleep(SECOND / 2_000);
+            reply.is_some()
+        };
+        let refused = (0..20_000).filter(is_refused).count();
+        assert!(refused > 5_000, "{relay_time}: {refused}");
+    }
+}

@@ -34,6 +34,8 @@ const LEAST_TRANSITS: u64 = 8;
 const GRACE: usize = 32;
 /// All hosts together have only this much of it, once the delay cannot be a slow disk's.
 const CLUSTER_GRACE: usize = 192;
+/// With so many under way and the link strained, keepers are busy though they have admitted none.
+const KEEPER_FLOOD: usize = 256;
 /// In targets: how long a limit lasts with no refusal and nothing overdue, and how long a transit counts.
 const CALM: u64 = 4;
 const STALLED: u64 = 40;
@@ -153,7 +155,7 @@ impl Throttle {
     pub fn review(
         &mut self,
         now: Nanos,
-        pace: &Pace,
+        link: &Link,
         payer: Payer,
         waits: Vec<((Nanos, CoflowId), Option<Wait>)>,
     ) {
@@ -166,7 +168,7 @@ impl Throttle {
                 transit.wait = wait;
             });
         }
-        tenant.review(now, target(pace));
+        tenant.review(now, target(link.pace()), link.strained_timeout() > 0);
     }
 
     pub fn is_limited(&self, payer: Payer) -> bool {
@@ -268,7 +270,7 @@ impl Tenant {
         }
     }
 
-    fn review(&mut self, now: Nanos, base: Nanos) {
+    fn review(&mut self, now: Nanos, base: Nanos, is_strained: bool) {
         let (target, overdue_after) = (self.target(base), self.overdue_after(base));
         self.review_at = now + base / REVIEWS_PER_TARGET;
         if self.limit.take_if(|limit| limit.calm_at <= now).is_some() {
@@ -278,6 +280,9 @@ impl Tenant {
         let overdue = (self.transits.iter()).take_while(|it| it.0.0 + overdue_after < now);
         let overdue = overdue.filter(|it| matches!(it.1.work, Work::Checks | Work::Bytes));
         let overdue = overdue.filter_map(|(key, it)| Some((key.0, it.work, it.wait.as_ref()?)));
+        // Keepers that cannot vote are as quiet as busy ones. A late admission shows that they were busy.
+        let is_flooded = is_strained && self.under_way >= KEEPER_FLOOD;
+        let overdue = overdue.filter(|it| is_flooded || !it.2.suspects.is_empty());
         let jam = (self.limit.as_ref()).and_then(|it| it.has_refused.then_some(&it.jam));
         let found = self.clues.find_jam(now, overdue, jam);
         (self.limit.iter_mut()).for_each(|limit| limit.overdue = None);

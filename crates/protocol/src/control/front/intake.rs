@@ -157,7 +157,7 @@ impl Control {
             let wait = |id| self.stewards.get(&id)?.wait(&self.cx);
             let waits = Vec::from_iter(slow.into_iter().map(|key| (key, wait(key.1))));
             let (throttle, link) = self.cx.throttle();
-            throttle.review(now, link.pace(), payer, waits);
+            throttle.review(now, link, payer, waits);
         }
         let cluster = self.cx.chain().active().len();
         let (throttle, link) = self.cx.throttle();

@@ -4,6 +4,7 @@
 //! declared size shows only at its verdict whether it was short.
 
 use super::Steward;
+use super::crew::Crew;
 use super::crew::waits::is_out;
 use crate::control::context::Context;
 use crate::control::context::throttle::{Passage, Wait, Work};
@@ -115,6 +116,22 @@ impl Steward {
     /// A member is suspect. If load does not explain that, the transit will never say anything of load.
     pub(super) fn excuse_transit(&mut self, cx: &mut Context) {
         if self.transit.is_some() && self.crew.as_ref().is_some_and(|it| it.has_fault(cx)) {
+            self.abandon_transit(cx);
+        }
+    }
+
+    /// Nor will one that has had to ask its keepers again, though its members have answered.
+    pub(super) fn excuse_unheeded_transit(&mut self, cx: &mut Context) {
+        let has_checks = |crew: &Crew| crew.wait_for_checks().is_none();
+        if self.term.is_unheeded(cx) && self.crew.as_ref().is_some_and(has_checks) {
+            self.abandon_transit(cx);
+        }
+    }
+
+    /// Nor will one that may have waited for this peer to restart.
+    pub(super) fn excuse_reset_transit(&mut self, cx: &mut Context, peer: HostId) {
+        let is_voter = !self.term.is_prepared() && self.term.has_keeper(peer);
+        if is_voter || self.crew.as_ref().is_some_and(|crew| crew.has(peer)) {
             self.abandon_transit(cx);
         }
     }
