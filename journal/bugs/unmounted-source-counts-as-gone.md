@@ -16,6 +16,6 @@
 
 **Cost.** One more `statx` for each file, and one small synced write in 30 s for each disk in use, on a thread of its own. If a volume has gone for good and a flow's copy is lost too, the drain waits for an operator.
 
-**What it misses.** Sources that an earlier release opened, a link that lies on the absent disk and leads to another, and a host that has lost its `disks.json`.
+**What it misses.** Testers found [four more ways](source-out-of-sight-counts-as-gone.md), which are fixed. It still misses these: sources that an earlier release opened, a link that lies on the absent disk and leads to another, and a host that has lost its `disks.json`.
 
 **Test.** `sender_leaves_while_its_source_is_unmounted`.

@@ -2,7 +2,11 @@
 //!
 //! A drain lets a sender go if its source is gone or changed. **Neither is said of a path that leads to another disk than
 //! one which may have had it.** A disk is noted with a span of admissions, so that a source costs no write of its own.
+//!
+//! Every opening is noted, and a note can only add doubt. A disk may have had any path below its point, but for those
+//! that another mount covered at each of its openings since that coflow's admission.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
@@ -36,6 +40,8 @@ struct Disk {
     birth: Option<SystemTime>,
     /// The file system's ID, where that comes of its UUID. Ext4 dates its top only to the second.
     id: Option<u64>,
+    /// For one with no birth, how many mounts its point has, and an overlay's upper layer.
+    stack: Option<(usize, Option<PathBuf>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +49,15 @@ struct Home {
     disk: Arc<Disk>,
     /// The tickets' own times, so that no two clocks are compared.
     first: u64,
+    /// The span's end as it is stored, which is ahead of the `latest`.
     last: u64,
+    #[serde(skip)]
+    latest: Option<u64>,
+    /// Points that have been mounted at all its openings for the coflows from this admission on.
+    covered: BTreeMap<String, u64>,
+    /// The count of the mounts' changes that those are as of.
+    #[serde(skip)]
+    changes: Option<u64>,
 }
 
 struct Homes {
@@ -115,6 +129,12 @@ fn disk_of(file: impl AsFd) -> Option<Arc<Disk>> {
                 .then(|| fstatvfs(&file).ok())
                 .flatten()
                 .map(|it| it.f_fsid),
+            stack: is_made_afresh.then(|| {
+                let depth = mounts::points().into_iter().filter(|it| *it == mount.point);
+                // A container's own files end with it.
+                let upper = mount.upper.filter(|_| mount.point.parent().is_some());
+                (depth.count(), upper)
+            }),
             birth: top.and_then(|it| it.created().ok()),
             point: mount.point,
             root: mount.root,
@@ -131,9 +151,10 @@ fn disk_of(file: impl AsFd) -> Option<Arc<Disk>> {
 }
 
 /// This file has been opened for the coflow that was `admitted` then.
-pub(super) fn note(file: &File, admitted: u64) {
+pub(super) fn note(file: &File, path: &str, admitted: u64) {
     if let Some(disk) = disk_of(file) {
-        with(|it| it.note(disk, admitted));
+        let table = (mounts::changes(), mounts::points);
+        with(|it| it.note(disk, path.as_ref(), admitted, table));
     }
 }
 
@@ -141,7 +162,7 @@ pub(super) fn note(file: &File, admitted: u64) {
 pub(super) fn doubt(path: &str, admitted: u64) -> Option<Error> {
     let locate = |name| open(name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
     let present = disk_of(Path::new(path).ancestors().find_map(locate)?)?;
-    let is_other = |it: &Home| it.covers(admitted) && it.disk != present;
+    let is_other = |it: &Home| it.spans(admitted) && it.disk != present;
     with(|it| it.all.iter().any(is_other))?.then_some(())?;
     let end = mounts::way(Path::new(path)).pop()?;
     // A link that dangles may lead to another disk than its own.
@@ -155,70 +176,154 @@ pub(super) fn doubt(path: &str, admitted: u64) -> Option<Error> {
 }
 
 impl Home {
-    fn covers(&self, admitted: u64) -> bool {
-        (self.first..=self.last).contains(&admitted)
+    fn latest(&self) -> u64 {
+        self.latest.unwrap_or(self.last)
+    }
+
+    fn spans(&self, admitted: u64) -> bool {
+        (self.first..=self.latest()).contains(&admitted)
+    }
+
+    fn may_have(&self, path: &Path, admitted: u64) -> bool {
+        let was_covered = |point: &Path| {
+            let since = point.to_str().and_then(|it| self.covered.get(it));
+            since.is_some_and(|&since| since <= admitted)
+        };
+        self.spans(admitted)
+            && path.starts_with(&self.disk.point)
+            && !path.ancestors().any(was_covered)
+    }
+
+    /// A point that is new among these counts from the admission `since`. Returns whether any has come or gone.
+    fn note_points(&mut self, points: &[PathBuf], since: u64) -> bool {
+        let top = &self.disk.point;
+        let below = points.iter().filter(|it| it.starts_with(top) && *it != top);
+        let dated = |it: &str| (it.into(), *self.covered.get(it).unwrap_or(&since));
+        let covered = BTreeMap::from_iter(below.filter_map(|it| it.to_str()).map(dated));
+        std::mem::replace(&mut self.covered, covered) != self.covered
     }
 }
 
 impl Homes {
-    fn note(&mut self, disk: Arc<Disk>, admitted: u64) {
-        let last = admitted.saturating_add(2 * MARGIN_MICROS);
-        match self.all.iter_mut().find(|it| it.disk == disk) {
-            Some(home) if home.covers(admitted) && home.covers(last - MARGIN_MICROS) => return,
-            Some(home) => (home.first, home.last) = (home.first.min(admitted), home.last.max(last)),
-            None => {
-                self.all.sort_by_key(|it| std::cmp::Reverse(it.last));
-                self.all.truncate(MOST_HOMES - 1);
-                let first = admitted;
-                self.all.push(Home { disk, first, last });
+    fn note(
+        &mut self,
+        disk: Arc<Disk>,
+        path: &Path,
+        admitted: u64,
+        (changes, points): (u64, impl FnOnce() -> Vec<PathBuf>),
+    ) {
+        let known = self.all.iter().position(|it| it.disk == disk);
+        let at = known.unwrap_or_else(|| {
+            self.all.sort_by_key(|it| std::cmp::Reverse(it.last));
+            self.all.truncate(MOST_HOMES - 1);
+            self.all.push(Home {
+                disk,
+                first: u64::MAX,
+                last: 0,
+                latest: None,
+                covered: BTreeMap::new(),
+                changes: None,
+            });
+            self.all.len() - 1
+        });
+        let home = &mut self.all[at];
+        let mut is_news = home.changes.replace(changes) != Some(changes)
+            && home.note_points(&points(), home.latest().saturating_add(1));
+        // The table may be an instant off.
+        for point in path.ancestors().filter_map(Path::to_str) {
+            if home.covered.remove(point).is_some() {
+                (is_news, home.changes) = (true, None);
             }
         }
-        let _ = self.has_changed.try_send(());
+        home.latest = Some(home.latest().max(admitted));
+        if admitted < home.first || home.last < admitted.saturating_add(MARGIN_MICROS) {
+            home.first = home.first.min(admitted);
+            home.last = home.last.max(admitted.saturating_add(2 * MARGIN_MICROS));
+            is_news = true;
+        }
+        if is_news {
+            let _ = self.has_changed.try_send(());
+        }
     }
 
-    /// A disk that has gone from the path, or that one with no source of that coflow has covered.
+    /// Another disk that may have had the path for that coflow. The deepest is the likeliest.
     fn away(&self, path: &Path, present: &Disk, admitted: u64) -> Option<Arc<Disk>> {
-        let homes = self.all.iter().filter(|it| it.covers(admitted));
-        let is_home = homes.clone().any(|it| *it.disk == *present);
-        let mut others = homes
-            .map(|it| &it.disk)
-            .filter(|it| ***it != *present && path.starts_with(&it.point));
-        others
-            .find(|it| !is_home || it.point.starts_with(&present.point))
-            .cloned()
+        let homes = self.all.iter().filter(|it| it.may_have(path, admitted));
+        let others = homes.map(|it| &it.disk).filter(|it| ***it != *present);
+        others.max_by_key(|it| &it.point).cloned()
     }
 }
 
 #[cfg(test)]
-#[test]
-fn a_disk_is_away_only_for_its_own_paths_and_coflows() {
-    let disk = |point: &str, kind: &str| {
-        let (point, root, kind, birth) = (point.into(), "/".into(), kind.into(), None);
+mod tests {
+    use super::*;
+
+    fn disk(point: &str, kind: &str) -> Arc<Disk> {
         Arc::new(Disk {
-            point,
-            root,
-            kind,
-            birth,
+            point: point.into(),
+            root: "/".into(),
+            kind: kind.into(),
+            birth: None,
             id: None,
+            stack: None,
         })
-    };
-    let (has_changed, writes) = mpsc::sync_channel(9);
-    let (all, mounted) = Default::default();
-    let mut homes = Homes {
-        all,
-        mounted,
-        has_changed,
-    };
-    let [top, own, other, cover] =
-        [("/", "a"), ("/d", "a"), ("/d", "b"), ("/d/e", "a")].map(|it| disk(it.0, it.1));
-    for admitted in 5..100 {
-        homes.note(top.clone(), admitted);
-        homes.note(own.clone(), admitted);
     }
-    assert_eq!(writes.try_iter().count(), 2);
-    let is_away =
-        |path: &str, present, admitted| homes.away(path.as_ref(), present, admitted).is_some();
-    assert!(is_away("/d/f", &top, 9) && is_away("/d/f", &other, 9) && is_away("/d/e/f", &cover, 9));
-    assert!(!is_away("/d/f", &own, 9) && !is_away("/de/f", &top, 9));
-    assert!(!is_away("/d/f", &other, 4) && !is_away("/d/f", &other, 3 * MARGIN_MICROS));
+
+    fn homes() -> (Homes, mpsc::Receiver<()>) {
+        let (has_changed, writes) = mpsc::sync_channel(9);
+        let (all, mounted) = Default::default();
+        let homes = Homes {
+            all,
+            mounted,
+            has_changed,
+        };
+        (homes, writes)
+    }
+
+    /// Notes a path while `/d` is mounted, or is not.
+    fn note(homes: &mut Homes, disk: &Arc<Disk>, path: &str, admitted: u64, is_mounted: bool) {
+        let points = || Vec::from_iter(is_mounted.then(|| "/d".into()));
+        let table = (is_mounted.into(), points);
+        homes.note(disk.clone(), path.as_ref(), admitted, table);
+    }
+
+    #[test]
+    fn a_disk_is_away_only_for_its_own_paths_and_coflows() {
+        let (mut homes, writes) = homes();
+        let [top, own, other, cover] =
+            [("/", "a"), ("/d", "a"), ("/d", "b"), ("/d/e", "a")].map(|it| disk(it.0, it.1));
+        for admitted in 5..100 {
+            note(&mut homes, &top, "/f", admitted, true);
+            note(&mut homes, &own, "/d/f", admitted, true);
+        }
+        assert_eq!(writes.try_iter().count(), 2);
+        let is_away =
+            |path: &str, present, admitted| homes.away(path.as_ref(), present, admitted).is_some();
+        assert!(is_away("/d/f", &top, 9) && is_away("/d/f", &other, 9));
+        assert!(is_away("/d/e/f", &cover, 9));
+        assert!(!is_away("/d/f", &own, 9) && !is_away("/de/f", &top, 9));
+        assert!(!is_away("/d/f", &other, 4) && !is_away("/d/f", &other, 100));
+    }
+
+    /// Through a link, the name that is opened need not show what it lies beneath.
+    #[test]
+    fn a_disk_that_returns_hides_what_was_opened_beneath_it() {
+        for (name, is_seen_mounted) in [("/link", false), ("/d/f", true)] {
+            let (mut homes, _writes) = homes();
+            let (top, own) = (disk("/", "a"), disk("/d", "a"));
+            for admitted in [5, 7] {
+                note(&mut homes, &top, "/f", admitted, true);
+                note(&mut homes, &own, "/d/f", admitted, true);
+                if admitted == 5 {
+                    note(&mut homes, &top, name, 6, is_seen_mounted);
+                }
+            }
+            for _before_and_after_a_restart in 0..2 {
+                let away = [6, 7].map(|it| homes.away("/d/f".as_ref(), &own, it).is_some());
+                assert_eq!(away, [true, false], "{name}");
+                let stored = serde_json::to_string(&homes.all).unwrap();
+                homes.all = serde_json::from_str(&stored).unwrap();
+            }
+        }
+    }
 }

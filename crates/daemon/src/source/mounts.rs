@@ -182,6 +182,11 @@ pub(super) fn mount(id: i32) -> Option<Mount> {
     own(|log| log.mount(id))?
 }
 
+/// Each point that has a mount, once for each of those.
+pub(super) fn points() -> Vec<PathBuf> {
+    own(|log| Vec::from_iter(log.table.iter().map(|it| it.point.clone()))).unwrap_or_default()
+}
+
 /// `None` before Linux 5.8, whose `syncfs` reports no failed writeback either.
 pub(super) fn mount_id(file: impl AsFd) -> Option<i32> {
     let at_hand = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;

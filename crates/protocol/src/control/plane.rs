@@ -355,6 +355,11 @@ impl Plane {
         self.control.coflow_of(ticket)
     }
 
+    /// The ticket that its coflow was admitted with. A copy and a loan have later ones.
+    pub fn coflow_ticket(&self, ticket: Ticket) -> Option<Ticket> {
+        self.control.members.coflow_ticket(ticket)
+    }
+
     /// The tenant of a coflow that this host sends or receives for.
     pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
         self.control.tenant_of(ticket)

@@ -158,6 +158,10 @@ impl Members {
         self.members.get(&ticket).map(|member| &*member.tenant)
     }
 
+    pub fn coflow_ticket(&self, ticket: Ticket) -> Option<Ticket> {
+        self.members.get(&ticket).map(|it| it.coflow_ticket())
+    }
+
     pub fn id_of(&self, ticket: Ticket) -> Option<CoflowId> {
         self.members.get(&ticket).map(|member| member.id)
     }
