@@ -26,7 +26,7 @@ The daemon holds no such descriptor itself, so a paused one keeps no disk. The s
 
 - **Paths.** An unmount can expose an older file on a mount that has been sound all along. So the sentinel logs when each mount point last changed, and the path and each of its links must be older than the call. The daemon keeps the same log for prompt openings, and heeds unmounts, whatever has been mounted since. A task may well mount a volume and submit within a millisecond, so [a new mount passes if it covers nothing](bugs/mount-over-source-sends-other-file.md).
 - **A slow sync is no hung disk.** An opening waits for its answer with no thread and no visit, for as long as the device's count of written sectors moves. Each device has at most 16 questions out.
-- **The call's age, always.** Where a later steward could not tell it, the old proofs reached back to the file's birth. Now the source fails. So calls are dated by a steady clock of their own, which heeds no wall clock, and the sentinel hands its reading to the next daemon. A restart of all daemons or a wrong clock then costs no age. Each control datagram has 4 more bytes.
+- **The call's age, always.** Where a later steward could not tell it, the old proofs reached back to the file's birth. Now the source fails. So calls are dated by a steady clock of their own, which heeds no wall clock, and the sentinel hands its reading to the next daemon. A restart of all daemons or a wrong clock then costs no age. Each control datagram has 4 more bytes. [The front reads it](bugs/delayed-call-sends-older-bytes.md), and not the steward.
 - **Overlays.** With no proof for them, `busy_sender_fails_files_on_overlay` failed 5 of 100 stages with no fault. An overlay's `syncfs` reports none of its upper layer's failures, so the sentinel holds that layer, and judges the file there if it has the same birth, length and blocks. A container cannot see its own upper layer, and has no proof.
 - **Other file systems** are read at the opening, and the file's own descriptor is then synced, unless the read took under 0.1 s.
 

@@ -65,6 +65,7 @@ impl FromRequestParts<App> for Author {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
+        let taken_at = Some(crate::clock::now());
         let connection = Connection::from_request_parts(parts, app).await?;
         let origin = connection.origin();
         loop {
@@ -81,7 +82,13 @@ impl FromRequestParts<App> for Author {
             }));
             // A reload in between may have looked at the connection too early.
             if Arc::ptr_eq(&config, &app.engine.config()) {
-                return Ok(author);
+                return Ok(Self(
+                    Caller {
+                        taken_at,
+                        ..author.0
+                    },
+                    author.1,
+                ));
             }
         }
     }

@@ -555,6 +555,56 @@ fn only_a_calls_first_second_excuses_a_doubt_under_any_steward() {
     }
 }
 
+/// Host 4 takes the call, and reaches no other for 3 s.
+#[test]
+fn a_call_that_waits_for_its_steward_is_dated_by_its_front() {
+    for (kind, takes_over) in KINDS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let outcomes = [900, 1_100].map(|doubt_ms| {
+            let (mut cluster, id) = prepare(kind);
+            cluster.sleep(SECOND);
+            let until = cluster.now + doubt_ms * MILLISECOND;
+            cluster.doubted.insert("data-1".into(), Some(until));
+            isolate(&mut cluster, &[4]);
+            let request = cluster.start(4, id, call(kind));
+            takes_over.then(|| cluster.boot(0));
+            cluster.sleep(3 * SECOND);
+            cluster.network.cuts.clear();
+            match cluster.finish(request) {
+                Response::Error(error) => Err(error.code),
+                _ => seal(&mut cluster, id),
+            }
+        });
+        let expected = [Ok(()), Err(Code::SourceMissing)];
+        assert_eq!(outcomes, expected, "{kind:?}, {takes_over}");
+    }
+}
+
+#[test]
+fn a_call_that_waited_through_its_senders_restart_is_not_of_that_boot() {
+    for restarts in [false, true] {
+        let (mut cluster, id) = prepare(Kind::Add);
+        cluster.sleep(SECOND);
+        isolate(&mut cluster, &[4]);
+        let request = cluster.start(4, id, call(Kind::Add));
+        cluster.sleep(100 * MILLISECOND);
+        restarts.then(|| cluster.boot(1));
+        cluster.sleep(2 * SECOND);
+        cluster.network.cuts.clear();
+        assert_succeeds(cluster.finish(request));
+        assert_eq!(cluster.history.unwrap().is_current, !restarts);
+    }
+}
+
+#[test]
+fn a_front_that_has_heard_no_peer_yet_fails_no_doubted_source() {
+    let (mut cluster, id) = prepare(Kind::Add);
+    cluster.sleep(5 * SECOND);
+    cluster.doubted.insert("data-1".into(), None);
+    cluster.boot(4);
+    assert_succeeds(cluster.call(4, id, call(Kind::Add)));
+    assert_eq!(seal(&mut cluster, id), Ok(()));
+}
+
 #[test]
 fn a_takeover_between_a_batchs_write_and_its_share_fails_no_doubted_source() {
     let (mut cluster, id) = prepare(Kind::Add);

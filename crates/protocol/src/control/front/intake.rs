@@ -28,9 +28,11 @@ impl Control {
     ) {
         let Request {
             coflow: id,
-            caller,
+            mut caller,
             call,
         } = call;
+        // It would make two calls of one caller differ.
+        let taken_at = caller.taken_at.take();
         // These cost nothing beyond the connection that they stand for, and must work in overload.
         let free = matches!(
             call,
@@ -124,7 +126,10 @@ impl Control {
         });
         match op {
             Ok((Op::Locate(flow, ..), _)) => self.read(net, request, id, caller, flow),
-            Ok((op, cut)) => self.start_step(id, caller, (op, cut), origin, (watch, None)),
+            Ok((op, cut)) => {
+                let caller = Caller { taken_at, ..caller };
+                self.start_step(id, caller, (op, cut), origin, (watch, None))
+            }
             Err(error) => self.cx.reply(request, Response::Error(error)),
         }
     }

@@ -5,6 +5,7 @@
 //! 1. **A request is answered at most once,** and never after its client has abandoned it.
 //! 2. **A front stores nothing and chooses nothing.** A crash costs only its calls in progress, which
 //!    their clients may repeat at any host.
+//! 3. **A call is dated once, here.** Its sources are judged by that date, however long it then waits.
 
 pub(super) mod borrower;
 pub(super) mod early;
@@ -28,6 +29,7 @@ use super::Control;
 use super::context::{Clients, Context};
 use super::link::Watch;
 use super::message::{Borrowing, Op, Standing};
+use super::record::Date;
 use super::register::Ballot;
 use crate::control::context::portion::{Holders, Overflow};
 use crate::control::shares::packed_call::Cut;
@@ -76,6 +78,8 @@ struct Pending {
     hops: u32,
     /// It submits an issued ID, and has yet to be repeated for that.
     may_outrun_issue: bool,
+    /// When this host took it, by its own clock and the steady one.
+    taken: (Nanos, Date),
     /// Unless this host has since given up its permits.
     began: Option<Nanos>,
     /// See [`Caller::wait_ms`].
@@ -106,6 +110,12 @@ impl Pending {
             _ if self.binds && self.watch.is_some() => Watch::Keen,
             _ => Watch::Close,
         }
+    }
+
+    /// Only a change of era has it read off the clock again.
+    fn date(&self, cx: &Context) -> Date {
+        let (at, date) = self.taken;
+        cx.age_of(date).map_or_else(|| cx.date_at(at), |_| date)
     }
 
     fn renew_deadline(&mut self, cx: &Context) {

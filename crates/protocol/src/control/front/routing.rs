@@ -14,7 +14,7 @@ use crate::control::shares::packed_call::Cut;
 use crate::control::steward::NO_CALL;
 use crate::request::{Caller, Code, Error, Response, Troubles};
 use crate::transport::Port;
-use crate::{CoflowId, HostId, MILLISECOND, SECOND};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 /// Hops after which a call pauses between tries, as stewards may be duelling.
 const EAGER_HOPS: u32 = 4;
@@ -42,7 +42,7 @@ impl Control {
     pub(super) fn start_step(
         &mut self,
         id: CoflowId,
-        caller: Caller,
+        mut caller: Caller,
         (op, cut): (Op, Option<Box<Cut>>),
         origin: Origin,
         (watch, unbound): (Option<Troubles>, Option<u64>),
@@ -52,7 +52,13 @@ impl Control {
         let binds = op.entry_key().is_some() && (!waits || matches!(op, Op::Bind(_)));
         let unbound = unbound.or(op.entry_key()).filter(|_| !binds);
         let leader = self.leader_for(id, &op, cut.as_deref());
+        let taken_at = caller
+            .taken_at
+            .take()
+            .unwrap_or(Nanos::MAX)
+            .min(self.cx.now());
         let mut pending = Pending {
+            taken: (taken_at, self.cx.date_at(taken_at)),
             leader,
             leaves_at: (caller.wait_ms).map(|ms| self.cx.now() + ms * MILLISECOND),
             may_outrun_issue: matches!(op, Op::Submit { .. }) && id.is_issued(),
@@ -144,6 +150,8 @@ impl Control {
             hushed: call.hushed(&self.cx, &self.members),
             left_ms: (call.waits_until().or(call.leaves_at))
                 .map(|until| until.saturating_sub(self.cx.now()) / MILLISECOND),
+            date: call.op.names_sources().then(|| call.date(&self.cx)),
+            taken_at: 0,
             cut: call.cut.take(),
             waits_until: match call.origin {
                 Origin::Waiter(_, until) => until,
@@ -234,6 +242,8 @@ impl Control {
                 binding: None,
                 hushed: None,
                 left_ms: None,
+                date: None,
+                taken_at: 0,
                 waits_until: 0,
                 cut: None,
             };
@@ -335,6 +345,7 @@ impl Control {
                 call.renew_deadline(&self.cx);
                 self.cx.set_timer(Timer::Call(number), call.deadline);
             }
+            Answer::Undated if current => self.retry_call(number),
             Answer::Redirect(term) if current => {
                 call.via = Some(term);
                 self.retry_call(number);

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 
 use super::{Brief, Share};
 use crate::codec;
-use crate::control::record::{Entry, Leases, Reading};
+use crate::control::record::{Date, Entry, Leases, Reading};
 use crate::control::register::Ballot;
 use crate::control::shares::packed_call::Cut;
 use crate::request::{
@@ -38,6 +38,12 @@ pub struct Ask {
     /// For a wait, how long its front has yet to wait, which then forgets it.
     #[n(8)]
     pub left_ms: Option<u64>,
+    /// When its front took it, if it [names sources](Op::names_sources). No wait or repeat moves that.
+    #[n(9)]
+    pub date: Option<Date>,
+    /// The same on the asked host's own clock, which outlasts an era. It may precede the process.
+    #[cbor(skip)]
+    pub taken_at: i64,
     /// Until then its client wants no answer but a verdict. Only the front's own host is told.
     #[cbor(skip)]
     pub waits_until: Nanos,
@@ -151,6 +157,11 @@ pub enum Op {
 }
 
 impl Op {
+    /// Whether it brings a batch or a reroute.
+    pub fn names_sources(&self) -> bool {
+        self.entry_key().is_some() && !matches!(self, Self::Bind(_))
+    }
+
     /// The [key](Entry::key) of the batch or the reroute that it is about.
     pub fn entry_key(&self) -> Option<u64> {
         match self {
@@ -239,6 +250,9 @@ pub enum Answer {
     /// A receiver has been told the owner's key, and the verdict if there is one. Nothing shows that the term still leads.
     #[n(11)]
     Confirmed,
+    /// The call's date is of another era. The two hosts have now heard each other's, so ask again.
+    #[n(12)]
+    Undated,
     #[n(8)]
     Batches(#[n(0)] Box<BatchNews>),
     #[n(9)]

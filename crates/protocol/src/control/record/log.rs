@@ -92,7 +92,7 @@ pub struct Entry {
     /// The task that its batch is an attempt at.
     #[n(3)]
     pub task: Option<u32>,
-    /// The steady clock's reading when a steward took its call. Tag 4 had one with no era in formats 4 and 5,
+    /// The steady clock's reading when the first host took its call. Tag 4 had one with no era in formats 4 and 5,
     /// and is skipped: an upgrade stops all hosts, which ends every era.
     #[n(6)]
     pub date: Option<Date>,
@@ -147,10 +147,10 @@ impl Entry {
         }
     }
 
-    /// A batch or a reroute, as a steward takes it at this reading of the steady clock.
-    pub fn taken_at(self, date: Date) -> Self {
+    /// A batch or a reroute, whose call was taken at this reading of the steady clock.
+    pub fn taken_at(self, date: Option<Date>) -> Self {
         Self {
-            date: Some(date),
+            date,
             is_binding: Some(true),
             ..self
         }

@@ -29,6 +29,7 @@ use self::survey::Survey;
 use super::chain::Chain;
 use super::config::{MAX_EXPANDED_BATCH_BYTES, MAX_FLOWS};
 use super::positional;
+use super::record::Date;
 use crate::manifest::{Batch, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error};
 use crate::transport::{Level, Stake};
@@ -54,6 +55,9 @@ pub struct Part {
     /// The call that named its sources, if it has any.
     #[n(6)]
     pub call: Option<Naming>,
+    /// That call's [date](crate::control::record::Entry::date).
+    #[n(7)]
+    pub called: Option<Date>,
 }
 
 /// A batch or a reroute, as the sources that it names know it.

@@ -97,12 +97,11 @@ impl Steward {
         }
     }
 
-    /// An era can end, so a term goes by its own where it can.
+    /// An era can end, and a host's own clock can stand still, so the greater age counts.
     fn age_of(&self, cx: &Context, call: u32) -> Option<Nanos> {
-        if let Ok(at) = self.taken.binary_search_by_key(&call, |it| it.0) {
-            return Some(cx.now() - self.taken[at].1);
-        }
-        let log = Some(&self.term.log).filter(|log| call < log.len())?;
-        cx.age_of(log.get(call).date?)
+        let own = self.taken.binary_search_by_key(&call, |it| it.0).ok();
+        let own = own.map(|at| (cx.now() as i64).abs_diff(self.taken[at].1));
+        let log = Some(&self.term.log).filter(|log| call < log.len());
+        own.max(log.and_then(|log| cx.age_of(log.get(call).date?)))
     }
 }

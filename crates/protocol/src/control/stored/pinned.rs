@@ -207,7 +207,7 @@ fn log(format: u8) -> Vec<Sample> {
         ("dropped", Entry::pack_dropped(1, &error())),
     ];
     Vec::from_iter(entries.map(|(name, entry)| {
-        let mut entry = entry.of_task(235).taken_at(of_fields((236, 237)));
+        let mut entry = entry.of_task(235).taken_at(Some(of_fields((236, 237))));
         entry.date = since(6, format, entry.date).flatten();
         Sample {
             name,

@@ -26,7 +26,11 @@ impl Sources {
         // A message that was made before this boot may name a call that is long over. Those that waited in a
         // stream were never sent before, so only the steward's answer to this boot's greeting marks their end.
         let is_greeted = steward.is_some_and(|host| cx.greetings.has_heard(host));
-        let is_current = !again && (is_greeted || !cx.link().is_young(cx.now()));
+        // A fresh one may name a call that has waited since before this boot.
+        let age = part.called.and_then(|date| cx.age_of(date));
+        let is_current = !again
+            && (is_greeted || !cx.link().is_young(cx.now()))
+            && age.is_some_and(|age| cx.link().born_at + age <= cx.now());
         let again = again || part.change.is_some();
         if let Some(before) = part.call.and(start) {
             let (batch, index) = (part.batch, 0);

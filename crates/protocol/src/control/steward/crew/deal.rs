@@ -326,6 +326,7 @@ impl Crew {
                     position: named_at,
                     is_binding: log.get(named_at).is_binding == Some(true),
                 });
+                part.called = part.call.and_then(|_| log.get(named_at).date);
                 deal.has_sources |= part.call.is_some();
                 if record.is_relieved(host) {
                     part.drop_receives();

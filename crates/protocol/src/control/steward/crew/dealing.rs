@@ -9,7 +9,7 @@ use crate::control::link::Watch;
 use crate::control::message::{Brief, Order, Role, Share, ToMember};
 use crate::control::record::fates::Fates;
 use crate::control::record::sums::SourceSum;
-use crate::control::record::{Entry, Log, Reading, Record, Saved};
+use crate::control::record::{Date, Entry, Log, Reading, Record, Saved};
 use crate::control::register::Ballot;
 use crate::control::shares::packed_call::Cut;
 use crate::control::shares::routes::{Plans, Routed, undecodable};
@@ -114,7 +114,7 @@ impl Crew {
         self.hand_out(
             cx,
             record,
-            (Phase::Admitted, entry.is_binding == Some(true)),
+            (Phase::Admitted, entry.is_binding == Some(true), entry.date),
             parts,
         );
     }
@@ -125,11 +125,11 @@ impl Crew {
         id: CoflowId,
         ballot: Ballot,
         record: &Record,
-        cut: Cut,
+        (cut, date): (Cut, Option<Date>),
     ) -> Self {
         let mut crew = Self::new(cx, id, ballot, record, cut.survey);
         crew.note_sources(0, cut.fans);
-        crew.hand_out(cx, record, (Phase::Draft, true), cut.parts);
+        crew.hand_out(cx, record, (Phase::Draft, true, date), cut.parts);
         crew
     }
 
@@ -137,7 +137,7 @@ impl Crew {
         &mut self,
         cx: &mut Context,
         record: &Record,
-        (phase, is_binding): (Phase, bool),
+        (phase, is_binding, date): (Phase, bool, Option<Date>),
         parts: BTreeMap<HostId, Part>,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
@@ -157,6 +157,7 @@ impl Crew {
                 position,
                 is_binding,
             });
+            part.called = part.call.and(date);
             let Some(at) = self.find(host) else {
                 let hand = Hand {
                     parts: vec![part],
