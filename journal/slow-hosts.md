@@ -19,11 +19,11 @@ A peer learns that a host is behind from its first answer, which waits in the sa
 | Where timeouts are long, an acknowledgement that reports a gap has it filled at once | A queue keeps its order, so that is a loss |
 | An end keeps to a detour only if it brought news | A slow host gets the direct datagram first |
 | After a second of silence, repeats take the direct way and a detour in turn | They took both |
-| Relays are the companions of all hosts, or else eight stable hosts for each target. After a quarter of the host timeout any host will do | Each other relay cost the slow host a handshake |
+| Relays are the companions of all hosts, or else eight stable hosts for each target. After a quarter of the host timeout any host will do. So will any of a short list, and they are [taken in turn](bugs/partial-cut-blames-reachable-receiver.md) | Each other relay cost the slow host a handshake |
 | One knock or answer stands for all that are owed. Detours get one datagram in four while others wait | A pass could go on answers to knocks alone |
 | Only two retries in a row get copies from other ports, and none while either end is behind | Later ones go alone, half of them from the listed port |
 | A host that is behind answers no repeat that was sent before its last acknowledgement | Sending costs it more than reading |
-| Loose probes come every ten of the slow host's ticks, within half of the host timeout. A host that has caught up says so | Stewards of complete stages probe too |
+| Loose probes come every ten of the slow host's ticks, within half of the host timeout and [the time that it has been behind](bugs/death-after-pause-is-noticed-late.md). A host that has caught up says so | Stewards of complete stages probe too |
 | While the latest answer is late, a strained host asks one peer again, and not 16 | Their answers kept it behind |
 | Flows are told to ping a peer that is behind once in its tick | They were told at each of its datagrams |
 | A steward asks no receivers about a sender that says it is behind, until that is about to be blamed | Each round was a message to all of them |
@@ -63,5 +63,5 @@ In the simulator, the means of `rack`, `blocks` and `volleys` are the same, and 
 ## Costs
 
 - A cut between two hosts that both hear others, or a restart that nobody announces, is noticed up to 2 s after its end, and not 0.5 s. If every other repeat goes to a relay that cannot help, it is 4 s.
-- A host that dies while it is behind may be probed up to half of the host timeout later than before.
+- A host that dies after long being behind may be probed up to half of the host timeout later than before.
 - A datagram that is lost on its way to such a host waits for that host's tick, unless a later one shows the gap.

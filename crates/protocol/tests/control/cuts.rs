@@ -117,3 +117,20 @@ fn a_coflow_whose_messages_pass_and_whose_data_does_not_fails() {
     let verdict = format!("{:?}", cluster.ok(2, id, Call::Status).verdict);
     assert!(verdict.contains("gets none of its data"), "{verdict}");
 }
+
+#[test]
+fn the_one_host_that_reaches_a_receiver_is_found_long_before_the_host_timeout() {
+    let mut cluster = Cluster::new(20);
+    cluster.sleep(10 * SECOND);
+    let cuts = (2..20).flat_map(|host| [(0, host), (host, 0)]);
+    cluster.network.cuts.extend(cuts);
+    let mut times = Vec::from_iter((2..20).map(|steward| {
+        cluster.sleep(10 * SECOND);
+        let (start, id) = (cluster.now, cluster.submit(steward, shuffle(&[1], &[0])));
+        let verdict = cluster.ok(steward, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+        (cluster.now - start) / MILLISECOND
+    }));
+    times.sort_unstable();
+    assert!(times[9] < 6_000 && times[17] < 30_000, "{times:?} ms");
+}

@@ -37,6 +37,10 @@ const TICKS_PROVEN: u32 = 2;
 const TRIES_FOR_GONE: u32 = 16;
 /// Where hosts have no companions, so many relay to each one, which then needs few handshakes.
 const RELAYS_PER_HOST: usize = 8;
+/// So many handshakes cost a slow host little, so any host of a list this short may relay from the start.
+const FEW_HOSTS: usize = 32;
+/// A search takes one more host at a time with each quarter of the host timeout, up to so many. Among few hosts it starts there.
+const WIDEST_SEARCH: u64 = 3;
 /// While acknowledgements and messages wait, one datagram in so many is for a detour.
 const TURNS: u8 = 4;
 
@@ -77,6 +81,8 @@ pub struct Path {
     /// Ticks until another host may be tried, and how many have been.
     rest: u32,
     tries: u32,
+    /// The last that a [search](Link::search) took of the sound peers, and of the other hosts.
+    searched: [Option<HostId>; 2],
     /// Ticks left in which the direct path is trusted.
     proven: u32,
 }
@@ -88,7 +94,7 @@ pub struct Detours {
     /// The companions of all hosts, or else the stable ones.
     relays: Arc<[HostId]>,
     are_companions: bool,
-    /// Peers that answered directly at the last tick.
+    /// Peers that answered directly at the last tick, in order.
     sound: Vec<HostId>,
     /// How many had then been silent for a whole tick.
     silent: u32,
@@ -103,6 +109,16 @@ pub struct Detours {
 impl Detours {
     fn lists(&self, host: HostId) -> bool {
         self.hosts.binary_search(&host).is_ok()
+    }
+
+    /// Those that are likely to have a session with `to`.
+    fn relays_to(&self, to: HostId) -> &[HostId] {
+        match self.relays.len().checked_sub(RELAYS_PER_HOST) {
+            Some(last) if !self.are_companions => {
+                &self.relays[hash_host(to, 0) as usize % (last + 1)..][..RELAYS_PER_HOST]
+            }
+            _ => &self.relays,
+        }
     }
 
     pub fn has_work(&self) -> bool {
@@ -223,14 +239,21 @@ impl Link {
             let long_rest = TICKS_IF_GONE.max(self.detours.silent / TRIES_FOR_GONE);
             peer.path.rest = if gone { long_rest } else { 1 };
             peer.path.tries = tries.wrapping_add(1);
-            if let Some(other) = self.third_host(host, tries.is_multiple_of(2)) {
-                // By now a queue is likelier than loss, so repeats take the two ways in turn.
-                let is_long = |peer: &&mut Peer| peer.silent > 2 && via.is_none();
-                if let Some(peer) = self.peers.get_mut(&host).filter(is_long) {
-                    peer.path.went_round = true;
-                    return (other, hop.before(&bytes));
-                }
-                self.detours.push(other, hop, &bytes);
+            // By now a queue is likelier than loss, so repeats take the two ways in turn.
+            let is_long = peer.silent > 2 && via.is_none();
+            let known = tries.is_multiple_of(2);
+            let mut others = match peer.is_casual || self.detours.silent > TRIES_FOR_GONE {
+                true => Vec::new(),
+                false => self.search(host, [known || is_long, !known || is_long]),
+            };
+            if others.is_empty() {
+                others.extend(self.third_host(host, known));
+            }
+            let instead = others.pop_if(|_| is_long);
+            (others.into_iter()).for_each(|other| self.detours.push(other, hop, &bytes));
+            if let Some((other, peer)) = instead.zip(self.peers.get_mut(&host)) {
+                peer.path.went_round = true;
+                return (other, hop.before(&bytes));
             }
         }
         // Repeats show that the detour may have failed too. That causes strain, which puts off the
@@ -244,27 +267,54 @@ impl Link {
         }
     }
 
+    fn may_relay(&self, host: HostId, to: HostId) -> bool {
+        let direct = self.peers.get(&host).is_none_or(|p| p.path.via.is_none());
+        let is_third = host != to && host != self.detours.own;
+        is_third && direct && !self.is_suspect(host) && !self.is_late(host)
+    }
+
+    /// The next relays for a peer that may be blamed if none is found: of the sound peers, and of all hosts.
+    /// Repeats are few, so **each list is taken in turn**, and faster as the host timeout nears.
+    fn search(&mut self, to: HostId, [of_sound, of_all]: [bool; 2]) -> Vec<HostId> {
+        let (all, mut found) = (&self.detours, Vec::new());
+        let quarters = 4 * self.silence(to) / self.host_timeout().max(1);
+        let is_open = |hosts: &&[HostId]| quarters > 0 || hosts.len() <= FEW_HOSTS;
+        let sound = Some(&all.sound[..]).filter(is_open).unwrap_or_default();
+        let hosts = (Some(&all.hosts[..]).filter(is_open)).unwrap_or(all.relays_to(to));
+        let width = match all.hosts.len() <= FEW_HOSTS && of_sound && of_all {
+            true => WIDEST_SEARCH,
+            false => (1 + quarters).min(WIDEST_SEARCH),
+        };
+        let draw = xxh3_64_with_seed(&self.boot, all.ticks) as usize;
+        let mut searched = self.peers[&to].path.searched;
+        let lists = [(sound, of_sound), (hosts, of_all)];
+        for ((list, is_asked), last) in lists.into_iter().zip(&mut searched) {
+            let (before, after) = list.split_at(match *last {
+                Some(last) => list.partition_point(|&host| host <= last),
+                None => draw % list.len().max(1),
+            });
+            let next = (after.iter().chain(before).copied())
+                .filter(|&host| !found.contains(&host) && self.may_relay(host, to));
+            let next = Vec::from_iter(next.take(width as usize * usize::from(is_asked)));
+            *last = next.last().copied().or(*last);
+            found.extend(next);
+        }
+        (self.peers.entry(to)).and_modify(|peer| peer.path.searched = searched);
+        found
+    }
+
     /// One that is likely to have a session with `to`, since a handshake costs a slow host more than many datagrams.
     /// After a long silence any will do. A peer that is `known` to answer costs this host none either, but may be
     /// cut off in the same way. The choice changes with each tick, so that a host with many silent peers troubles few others.
     fn third_host(&self, to: HostId, known: bool) -> Option<HostId> {
         let all = &self.detours;
-        let usable = |&host: &HostId| {
-            let direct = self.peers.get(&host).is_none_or(|p| p.path.via.is_none());
-            host != to && host != all.own && direct && !self.is_suspect(host) && !self.is_late(host)
-        };
         let draw = xxh3_64_with_seed(&self.boot, all.ticks) as usize;
         let among = |hosts: &[HostId], wanted: &dyn Fn(&HostId) -> bool| {
             let (before, after) = hosts.split_at(draw.checked_rem(hosts.len())?);
             let mut all = after.iter().chain(before).copied();
-            all.find(|host| wanted(host) && usable(host))
+            all.find(|host| wanted(host) && self.may_relay(*host, to))
         };
-        let relays = match all.relays.len().checked_sub(RELAYS_PER_HOST) {
-            Some(last) if !all.are_companions => {
-                &all.relays[hash_host(to, 0) as usize % (last + 1)..][..RELAYS_PER_HOST]
-            }
-            _ => &all.relays,
-        };
+        let relays = all.relays_to(to);
         let is_any_good = self.silence(to) >= self.host_timeout() / 4;
         let is_good = |host: &HostId| is_any_good || relays.binary_search(host).is_ok();
         (known.then(|| among(&all.sound, &is_good)).flatten())
@@ -289,6 +339,7 @@ impl Link {
                 all.sound.push(host);
             }
         }
+        all.sound.sort_unstable();
         (detoured.into_iter()).for_each(|host| self.knock_if_detoured(now, host));
     }
 }

@@ -26,6 +26,9 @@ pub struct Lateness {
     /// Twice the wait in its queues, if its last datagram said that they are long. Its strain will not do: loss
     /// causes that too, and held repeats would add to it.
     pub told: Nanos,
+    /// When it first said so, and for how long it has kept saying so.
+    told_since: Nanos,
+    told_for: Nanos,
     /// Until then its strain excuses its silence.
     pub excused_until: Nanos,
     /// What this host has last told the peer of its own queues.
@@ -42,8 +45,18 @@ impl Lateness {
     }
 
     pub fn on_datagram(&mut self, now: Nanos, [strain, told]: [Nanos; 2]) {
+        if self.told == 0 {
+            self.told_since = now;
+        }
+        self.told_for = now.saturating_sub(self.told_since);
         (self.told, self.excused_until) = (told, now + strain);
         self.is_worth_a_try |= told == 0;
+    }
+
+    /// The longest that its word may put off a probe. One pause also makes a host say that it is behind,
+    /// and it may die before it can take that back.
+    pub fn credit(&self) -> Nanos {
+        self.told.max(self.told_for)
     }
 
     pub fn is_behind(&self, now: Nanos) -> bool {
@@ -133,4 +146,24 @@ impl Link {
     pub(super) fn host_timeout(&self) -> Nanos {
         Nanos::from(self.forget_ticks) * self.tick / 2
     }
+}
+
+#[test]
+fn a_peer_that_dies_just_after_a_pause_is_probed_in_time() {
+    use crate::control::link::{Watch, clock::Clock};
+    use crate::{MILLISECOND, SECOND};
+    let [mut watcher, mut paused] =
+        [1, 2].map(|boot| Link::new(0, boot, 1 << 30, 1_200, 60 * SECOND));
+    let clock = Clock::new(0, 0);
+    // Its last word, after a pause of 3 s.
+    (paused.strained_tick, paused.queued_tick) = (6 * SECOND, 6 * SECOND);
+    paused.send(0, 0, b"message");
+    watcher.watch(0, 1, Watch::Loose);
+    watcher.receive(0, 1, &paused.poll_transmit(0, &clock).unwrap().1);
+    let noticed_at = (0..60_000).map(|ms| ms * MILLISECOND).find(|&now| {
+        watcher.handle_timeout(now);
+        while watcher.poll_transmit(now, &clock).is_some() {}
+        watcher.is_suspect(1)
+    });
+    assert!(noticed_at.unwrap() < 10 * SECOND, "{noticed_at:?}");
 }

@@ -346,7 +346,7 @@ impl Link {
 
     fn on_tick(&mut self, now: Nanos) {
         let (mut quiet, mut longest_silence) = (Vec::new(), (0, 0));
-        let stretch = self.stretcher();
+        let (stretch, tick) = (self.stretcher(), self.strained_tick);
         self.peers.retain(|&host, peer| {
             peer.idle = peer.idle.saturating_add(1);
             peer.unconfirmed = peer.unconfirmed.saturating_add(1);
@@ -356,7 +356,8 @@ impl Link {
             if let Some(kind) = peer.watchers.iter().position(|&count| count > 0) {
                 // Hearing a peer does not show that it hears us, so it only defers the probe.
                 let ticks = match kind == Watch::Loose as usize {
-                    true => stretch(PROBE_TICKS[kind], &peer.lateness),
+                    true => stretch(PROBE_TICKS[kind], &peer.lateness)
+                        .min(PROBE_TICKS[kind].max((peer.lateness.credit() / tick) as u32)),
                     false => PROBE_TICKS[kind],
                 };
                 if peer.idle >= ticks || peer.unconfirmed >= 2 * ticks {
