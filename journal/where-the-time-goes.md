@@ -152,3 +152,7 @@ How long do datagrams take between these machines while such a stage runs, and h
 - **The "lost" bytes are late ones.** 7 to 13% were counted as lost, and under 1% came twice. About 8% of the grants lapsed, since their timeout lay inside that tail.
 - **Plain TCP moved 80 MB to each receiver's machine in 0.44 s,** with no disk. That is 1.45 Gbps, so the limit's 0.8 Gbps flatters Tagflow on these machines.
 - **Cores matter too.** A sender's worker took 550 to 850 us and nine wake-ups for each flow of 10 kB, with a flat profile: 40 daemons on three cores always wake to cold caches. That alone is 0.4 to 0.55 s of a machine, above the stage's limit.
+
+## The question for the whole tier, again
+
+Do the changes to credit, shares, repeats and overload gain at 4,000 by 200, on one set of machines? Does a burst beside a slow machine still fail stages? And what does a takeover cost in the middle of a wide stage?
