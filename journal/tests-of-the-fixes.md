@@ -38,3 +38,23 @@ A cut inside the headers of a single flow can give `DamagedError` where it shoul
 - A root on an unbindable mount may block `umount`. A sentinel may keep an old namespace's disks. A start beside a frozen sentinel may leave none for 30 s.
 - Soak seeds 4077000100 and 5077000244 fail at ce34e62d, with a `host_lost` refusal and a release with another ticket. Both are [traced since](soak-with-lost-quorums.md#five-seeds-traced-at-785fc937).
 - `large_sources_cause_overloaded`, as strict as in `d7d1c3d5`, fails on starved cores.
+
+## The changes for speed and load
+
+Two more testers, models that had written none of the code, had about 20 minutes each.
+
+| Part | Finds | New with a fix | Fixed |
+|---|---|---|---|
+| Steps, shares, refusals and mounts | 5: [a call's date](bugs/delayed-call-sends-older-bytes.md), and four [sources out of sight](bugs/source-out-of-sight-counts-as-gone.md) | 4 were gaps in one | All |
+| Timers under cuts, loss and pauses | 2: [relays](bugs/partial-cut-blames-reachable-receiver.md) and [probes](bugs/death-after-pause-is-noticed-late.md) | 2 | Both |
+
+Six runs of the checker, with 1,818 coflows and 216 faults, broke no rule. One-way and pair cuts were gone round within 1.1 s, and takeovers took under 3.
+
+Nobody but their authors has tested those seven fixes, the tenants' budgets, or the latest fixes to the connectors, the root and the refusal of overload. These leads are untried:
+
+- Loans and repaired copies whose source is away. A call's wait before its daemon reads it.
+- Lease and drain times beside a host that was behind, relays among over 256 hosts, and undecided takeovers behind thousands of complete ones.
+- The new credit at 10 Gbps and above, and with real loss beside stutter.
+- Drains and two copies of coflows with millions of flows. One reroute of 2,400,000 flows took a daemon to 1,040 MiB, and small stages to 2 s.
+- `overload_of_many_hosts_is_not_refused` failed one of two busy runs after the last change to refusals. It and the slow hosts' scripts need a quiet machine and ten runs.
+- The simulator's `trace` was not run with the new credit.

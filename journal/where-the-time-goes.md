@@ -2,6 +2,7 @@
 
 **At full size the machines mostly wait, and the tail is a few slow machines.** At the customer's rate the stream took 6.5 times its limit,
 and a first wide stage 45 times, since it was admitted eight times over. [After the first changes](#the-second-run), on calmer machines, they took 4 and 5 times.
+[The third run](#the-third-run) has shares at 4,000 senders in 0.2 s and no collapse, but **the same 4 to 5 times.**
 
 ## The question for many machines
 
@@ -156,3 +157,67 @@ How long do datagrams take between these machines while such a stage runs, and h
 ## The question for the whole tier, again
 
 Do the changes to credit, shares, repeats and overload gain at 4,000 by 200, on one set of machines? Does a burst beside a slow machine still fail stages? And what does a takeover cost in the middle of a wide stage?
+
+## The third run
+
+The shipped builds of 785fc937 (*before*) and then afc1dcf3 (*after*) ran on the same 200 machines: 4,000 senders on 100 of three cores, and 200 receivers on 100 of two. The method and the limit are the first run's.
+Each figure is of one run. Every byte of every complete stage was read back, and was right. The later fixes to relays, refusals and the dating of calls are not in it.
+
+**The collapse and the slow start are gone. Calm stages are no quicker, and miss their aims.** Times are in ms, and a phase gives half of the hosts, 90% and the last.
+
+| Run | Build | Mean | Over the limit | Median; slowest 1% | Shared | Saved |
+|---|---|---|---|---|---|---|
+| 4,000 by 200, the cluster's first stage. Limit 2,459 | Before | 10,819 | 4.4 | | 1,185, 2,708, 7,531 | 8,851, 8,896, 9,058 |
+| | After | 9,439 | 3.8 | | 102, 159, **185** | 5,498, 5,815, 9,421 |
+| Another. Limit 1,957 | Before | 7,002 | 3.6 | | 647, 1,107, 3,875 | 6,582, 6,612, 6,979 |
+| | After | **8,657** | 4.4 | | 103, 178, **208** | 8,539, 8,629, 8,639 |
+| 60,000 an hour: 528 stages. Limit 40 | Before | 163 | 4.1 | 28; 1,754 | | |
+| | After | **202** | 5.1 | 28; 3,473 | | |
+| Its 431 of up to 8 senders. Limit 5 | Before | 38 | 7.5 | 23; 247 | 5, 7, 7 | 17, 17, 17 |
+| | After | 48 | 10.9 | 25; 379 | 5, 7, 7 | 18, 18, 18 |
+| Its 82 of up to 100. Limit 43 | Before | 210 | 4.8 | 150; 1,015 | 14, 18, 27 | 100, 126, 136 |
+| | After | 311 | 7.2 | 134; 2,417 | 8, 10, 17 | 89, 112, 121 |
+| Its 15 of over 100. Limit 1,035 | Before | 3,511 | 3.4 | 1,572; 10,961 | 72, 131, 169 | 1,218, 1,393, 1,539 |
+| | After | 4,005 | 3.9 | 2,807; 8,927 | 22, 32, 62 | 2,625, 2,767, 2,779 |
+
+Up to the 90% mark, in percent:
+
+| Machines | Build | Daemons | Other | Stolen | Idle | Queued | Disk | Link |
+|---|---|---|---|---|---|---|---|---|
+| First wide stage: receivers | Before | 12 | 27 | 5 | 56 | 31 | 34 | 9 |
+| | After | 16 | 31 | 13 | 40 | 50 | 39 | 15 |
+| Its last receivers' machine | After | 19 | 55 | 22 | 3 | 93 | 37 | 14 |
+| Second wide stage: senders | Before | 23 | 21 | 6 | 51 | 37 | 7 | 13 |
+| | After | 18 | 17 | 5 | 60 | 32 | 13 | 10 |
+| Its busiest machine of senders | After | 32 | 42 | 19 | 7 | 88 | 18 | 11 |
+| Stream: receivers | Before | 8 | 18 | 4 | 70 | 21 | 17 | 15 |
+| | After | 8 | 18 | 4 | 71 | 20 | 15 | 15 |
+| Stream: the busiest machine of senders | Before | 19 | 20 | 23 | 37 | 44 | 6 | 16 |
+| | After | 19 | 11 | 51 | 20 | 61 | 22 | 15 |
+
+### What stands in the way
+
+1. **One machine with no core to spare ends each wide stage.** In the second, the median machine had sent its bytes by about 4 s, where it had needed over 5. One machine of senders went on at 9 MB/s until 8.6 s, and every receiver needs it.
+   In the first, 90% had saved at 5.8 s, and one machine of receivers, 3% idle, took until 9.4. About half of those machines' cores went on the tunnel, which pays for each datagram.
+2. **The new credit may cost such a machine more.** In the second wide stage 40% of the grants were returned, against 17% before, and in the stream 14% against 6%. The first wide stage also lost 4.7% of its bytes on the way, against 0.1%.
+   So the next step is fewer datagrams to a host that is behind: no new grant to a sender that has just returned one. That is a guess, and untried.
+3. **The stream's mean rose by a quarter, and one run cannot say why.** Its median is the same. The worst machine of senders lost 51% of its time, against 23%, and most stages of over 100 senders need it. But item 2 may be a cause too.
+   At a quarter of the size, on one set of machines, the stream had gone from 170 ms to 109 and 126 with two forms of that credit, and to 129 with only the quicker shares.
+4. **A small stage is hops.** Its median of 24 ms is about nine hops of 1 to 3 ms and two syncs, where the limit counts four hops of 0.7.
+
+### A burst beside a slow machine
+
+400,000 stages an hour came for 15 s: 1,678 stages and 158 GB. One machine's 40 senders were held to one of its three cores.
+
+| | Before | After |
+|---|---|---|
+| Outcomes after 90 s | 1,654 complete, 2 `host_lost`, 22 undecided | **All complete,** and none refused |
+| Mean; median; slowest 1%, ms | Over 3,185; 182; over 80,000 | 1,745; 266; 47,065 |
+| That machine's control bytes, over the median machine's | 1.4 | 1.4 |
+| All hosts' repeated messages; handshakes | 685,000; 244,000 | 187,000; 8,200 |
+| The largest daemon | 162 MiB | 142 MiB |
+
+### A takeover in the middle of a wide stage
+
+With the later build, the steward of a stage of 4,000 by 200 was killed 2 s after the call, and started again 5 s later. The stage completed in 16.1 s with no error to its client, and all 8.0 GB were right.
+The links were quiet at 5 s and busy again from 6, and carried 133 Gbit for a stage of 64. So it was sent twice, probably because its admission had not been chosen. That is not traced.
