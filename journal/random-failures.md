@@ -88,3 +88,9 @@ All four disks that were kept had a `.kept-from-` file. That plan flips bits in 
 
 The replay now does what the manual tells an operator: it removes those files and restarts the host. It does so only on a disk that it has corrupted, and every host must still end with no byte.
 All of 126 runs since have passed, and nine of them had such a file.
+
+## An open coflow that was 5 ms old
+
+`upgrade_beside_dead_hosts` failed in three of about 200 busy runs: a coflow that it had noted as open gave `source_missing`. The first guess was that its flow had not been saved, but waiting for a read of it did not help.
+The third failure had the whole message. The coflow was made 5 ms before the script killed 0.4.0, and the upgrade failed it as it does any unfinished source of that release.
+The script now allows that one message, for an open coflow of the last quarter second, and for no more coflows than it has clients.
