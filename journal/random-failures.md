@@ -94,3 +94,4 @@ All of 126 runs since have passed, and nine of them had such a file.
 `upgrade_beside_dead_hosts` failed in three of about 200 busy runs: a coflow that it had noted as open gave `source_missing`. The first guess was that its flow had not been saved, but waiting for a read of it did not help.
 The third failure had the whole message. The coflow was made 5 ms before the script killed 0.4.0, and the upgrade failed it as it does any unfinished source of that release.
 The script now allows that one message, for an open coflow of the last quarter second, and for no more coflows than it has clients.
+A second model read the change. It had that failure required to stay, and the manual say that saved flows do not finish a source.

@@ -19,7 +19,7 @@ from pool import Pool, limits, until
 LATE, DEAD, DATA = 10, 11, os.urandom(3_000)
 NEW, OPEN = rig.BINARY, {"open": True}
 rng = random.Random(int(sys.argv[1]) if sys.argv[1:] else 1)
-coflows, wrong, stop = {}, [], threading.Event()
+coflows, cut_short, wrong, stop = {}, set(), [], threading.Event()
 
 
 def make(number):
@@ -48,13 +48,17 @@ def was_cut_short(note, answer):
 
 def repeat(url, host=0):
     """Submits it again. Returns the error's message if the call has to wait."""
+    had_failed = url in cut_short
     status, answer = c.call(host, "PUT", url, OPEN)
     if status in (0, 503):
         return answer.get("message", "no answer")
     kind = "released" if answer.get("released") else answer.get("state")
     note = coflows[url]
     if was_cut_short(note, answer):
+        cut_short.add(url)
         kind = "open"
+    elif had_failed:
+        kind = "no longer failed"
     if answer.get("ticket") != note["ticket"] or note["kind"] not in (None, kind):
         wrong.append((url, note, status, answer))
 
@@ -141,11 +145,10 @@ with Pool(12) as c:
     for url in saved:
         c.call(0, "POST", url + "/seal")
     ends = {url: c.outcome(0, url, 20) for url in saved}
-    saved = [
-        it for it in saved if not was_cut_short(coflows[it], c.call(0, "GET", it)[1])
-    ]
+    lost = {it for it in saved if was_cut_short(coflows[it], c.call(0, "GET", it)[1])}
+    saved = [url for url in saved if url not in lost]
     kept["they complete"] = all(ends[url] == "complete" for url in saved)
-    kept["few were cut short"] = len(ends) - len(saved) <= 6
+    kept["few were cut short, and for good"] = len(lost) <= 6 and cut_short <= lost
     kept["flows"] = all(c.check(coflows[it]["host"], it, DATA) == "ok" for it in saved)
 broken = [name for name in kept if not kept[name]]
 rig.finish(
